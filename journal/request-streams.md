@@ -36,7 +36,7 @@ At 5,000 requests a second, with 0.03% loss, when the leader and two others vani
 Each sequencer sends the requests that it has admitted to all its peers. Its stream is their encodings, end to end, and a request's name is its offset there. A stream is named by its seat and a random number that is drawn at each start, so it needs no disk.
 Every message also carries a report: how much the sender holds of each stream, its Keelchain tip, and any complaint of the leader. Peers check signatures as batches come, and ignore a forger for 10 s.
 
-A stream comes only from its owner. A receiver that finds a gap says so, and the owner goes back, leaving out what no longer waits.
+Messages leave in rounds, every 50 ms or [twice for each busy block](sequencer-cpu.md#the-changes). A stream comes only from its owner. A receiver that finds a gap says so, and the owner goes back, leaving out what no longer waits.
 
 Votes share the connection, so a stream must not fill the socket's buffer. What is unreported is kept to 128 KiB, plus what was both sent and reported in the last 1.5 s.
 The rest waits in the pool, where each queue gets equal bytes of the stream. So a duty doesn't wait behind users' requests on a full link.

@@ -12,12 +12,12 @@ In `quay-alone`, sequencers took 11% more CPU and 17% more memory, and the four 
 ## Cause
 
 Part is the benchmark's. Its drain lasts 50 blocks in place of 18, and that CPU counts. By the code, it waits for Take connectors that prompt Takes leave unspent. That adds [about 1.5 ms a crossing](../light-operators.md#measurements) over all nodes (derived).
-Sequencers alone rose by 2.5 ms. They now sign Sweeps with pair keys, and run request streams and pipelined views, but the rise was not traced. Nor was the operators' in `quay-alone`.
+Sequencers alone rose by 2.5 ms. [A profile](../sequencer-cpu.md#where-it-went) puts half of that in the drain, and most of the rest in signing Sweeps with pair keys. The operators' rise in `quay-alone` was not traced.
 
 ## What to try
 
-Report the CPU of the load apart from the drain's. Then profile a sequencer at the peak, and an operator in `quay-alone`, in both builds.
+Signing, execution and waking are each about 20 s above their floors. Profile an operator in `quay-alone`, in both builds.
 
 ## Where it stands
 
-Neither was reached.
+Sequencers send about half as many messages, which should save 8% of their CPU under load (derived, and not timed).
