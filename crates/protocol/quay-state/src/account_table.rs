@@ -180,7 +180,7 @@ impl<V: Clone, const PREFIX: u8> AccountTable<V, PREFIX> {
     fn take_written(&mut self) -> Vec<Row<V>> {
         let written = std::mem::take(&mut self.written).into_iter();
         let mut rows = Vec::from_iter(written.map(|(id, (start, row))| (Place { start, id }, row)));
-        rows.sort_unstable_by(|one, other| one.0.cmp(&other.0));
+        rows.sort_unstable_by_key(|row| row.0);
         rows
     }
 }
