@@ -22,7 +22,7 @@ Clients that share no code with the project made about 2 deposits, 4 withdrawals
 | 6903 | 4, 10 | Full lots, with eight claimants. Every sequencer lost its disk in turn, three times, each before a lone operator had to step in. A power cut with old disks, and reorgs as leaders died. | The same. 15 withdrawals were late because reorgs left no block standing ([K17](../bugs/K17-no-block-survives.md)). Of 199 repayments 2 were Redeems. |
 | 6906 | 4, 6 | An upgrade from 0.3.0 under load. Crashes and restores of PostgreSQL, a new sequencer and a new operator, a leaver, and a deep reorg. | Nothing was lost or late. |
 
-In the first three, all 1,587 swept deposits took the key path, whichever operators were dead. Of 353 claims 258 were taken 6 blocks after the Claim, and none whose operator was up took over 14.
+In the first three, all 1,587 swept deposits took the key path, whichever operators were dead. Of 351 claims 258 were taken 6 blocks after the Claim, and none whose operator was up took over 14.
 Two more upgrades, on seeds 6904 and 6905, were given up for faults in the tester's own scripts.
 
 ## Experiments
