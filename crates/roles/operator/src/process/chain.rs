@@ -31,6 +31,12 @@ impl Chain for ReplicaChain<'_> {
         }
     }
 
+    /// Neighbours in the log were linked as they came, and their digests are in memory.
+    fn parent_after(&self, height: QuayHeight) -> Option<Digest> {
+        let logged = self.replica.digest_of(height.next()).and(self.replica.digest_of(height));
+        logged.or_else(|| Some(self.replica.facts_after(height, 1).first()?.header.parent))
+    }
+
     fn target_state(&self, height: QuayHeight) -> Option<(Digest, State)> {
         let states = self.target_states.0.lock();
         states.iter().find(|(_, state)| state.target_height() == Some(height)).cloned()

@@ -14,6 +14,11 @@ pub trait Chain {
     /// or has dropped the first of them.
     fn blocks_after(&self, height: QuayHeight) -> Vec<ChainBlock>;
 
+    /// The parent that the block after `height` names, if the replica has that block.
+    fn parent_after(&self, height: QuayHeight) -> Option<Digest> {
+        self.blocks_after(height).first().map(|child| child.parent)
+    }
+
     /// The digest of the block at `height` and the state after it, if that was a recent target of
     /// attestation.
     fn target_state(&self, height: QuayHeight) -> Option<(Digest, State)>;

@@ -271,8 +271,7 @@ impl Trust {
             self.rosters.extend(change.clone()).ok()?;
         }
         attestation.verify(self.rosters.get(target.roster)?).ok()?;
-        let child = chain.blocks_after(target.height).into_iter().next()?;
-        (child.parent == target.digest).then_some(target)
+        (chain.parent_after(target.height)? == target.digest).then_some(target)
     }
 
     /// The oldest block whose attestation tells it anything. Its foothold runs ahead of the attested block
