@@ -30,6 +30,8 @@ Cheats can so hold all eight Claims of a lot. They gain nothing: the honest oper
 
 The report has `claimed_coins_share`, since `claims_reimbursed` counts Redeems too.
 
+Since [changed](operator-cpu.md#the-changes): a small lot that follows a large one in its block has eight claimants too, and what a full lot leaves over waits up to 96 blocks.
+
 ## Measured
 
 One run each, on a shared machine. In `outflow-all-up` and `outflow-one-away`, with ten operators, no repaid coin went by a Redeem, and the second paid 25.4 withdrawals a block against the first's 24.9. Both paid all that was asked.

@@ -125,5 +125,5 @@ An idle Quay cost 1.4 ms on the same scale, with these short turns.
 | Light operators | 3.8 (derived): in that run a full operator took 0.19, and a light one 0.087. Encoding light blocks costs the sequencers under 0.01. |
 | A cache of parsed refund keys (`parsed_keys.rs`) | At most 0.21, which is what light operators spent parsing them. It was not timed by itself. Keeping the keys as bytes would save the first parse too, but changes a type that every client uses. |
 
-Not built: waking the vetoer on events (at most 0.08), an index of an operator's own deposits (0.03), and one stream for calls.
+[Later work](operator-cpu.md) woke the vetoer and the driver on events, and shortened the drain.
 Not run: `full-house`, `thousand`, 160 operators, and a light operator's memory and CPU with ten million wallets or ten times the transfers.

@@ -1,0 +1,90 @@
+# An operator's CPU
+
+**The aim was about 100 s for 40 operators in the peak cut to 30 blocks, from 225 to 245.** A third of that was the drain. The rest is spread thin, and no step below saves over a tenth.
+
+Profiles are of a development build on a crowded machine (`perf record -e cpu-clock --call-graph dwarf`). They have the peak's traffic, but 4 sequencers and 16 operators, so signing is understated and a turn at paying overstated.
+
+## Where it went
+
+A light operator took 49 ms a second under load, and 18 with nothing to do. A full one took 125 and 19. So a loaded block cost all operators about 4 s and an empty one about 1.5, and the run had 30 of the first and 50 of the second.
+
+| a light operator, ms in each 2-second block | under load | idle | floor under load (derived) |
+| --- | ---: | ---: | ---: |
+| Deciding, and checking Quay's facts | 17 | 5 | 1 |
+| Asking Keelchain about the mempool | 9 | 2 | 1 |
+| The vetoer | 4 | not counted | 0 |
+| Signing graphs and Sweeps, and checking the copies | 16 | 0 | 9 |
+| Applying entries: about 12,000 writes | 11 | 1 | 4 |
+| The log on disk | 6 | 3 | 1 |
+| The archive | 6 | 0 | 2 |
+| Quay's stream, certificates and calls | 8 | 5 | 1 |
+| Keelchain's blocks | 4 | 3 | 1 |
+| Sleeping, waking and the rest | 17 | 17 | 1 |
+| **All** | **98** | **36** | **21** |
+
+A graph's signature takes a nonce, a session, a tweak and a check: about 130 µs, for 70 signatures a block. With three full operators and a drain of 18 blocks, the floor for the run is about 40 s.
+
+## The drain
+
+A prompt Take leaves the stake in its connector until `take_blocks` have passed, and the drain waits for every connector. So it grew from 18 blocks to 50, and 32 blocks of an idle bridge were charged to the crossings.
+
+| option | against |
+| --- | --- |
+| Return the stake in the prompt Take, by a new leaf with the seal and no timelock | The stake is 139,000 units, so a day's interest at 10% a year is 38. The sealed input would cost about 2,200 more than today's recovery. Old lots would need the old way too. |
+| End the drain at the prompt Take | The audit would see no recovery in a short run, and their bytes would go uncounted. |
+| Stop the meter at the prompt Take | Release 0.3.0's figure is of the whole run. |
+| Let Quay rest | It does, with the shipped turns. The benchmark's are 100 ms, and five empty blocks a second come of that. |
+| **Mine those blocks as fast as Quay sees them** | Chosen. |
+
+While nothing is awaited but the stakes of repaid claims, the harness mines two blocks, waits for Quay to see them, and repeats. Every block and every recovery still happens, and is metered and audited. The report counts them in `drain_blocks_hurried`.
+A run with a fault keeps its pace, unless its only faults are operators killed for good, since that run is compared with one that has none.
+
+**This is a gain of the benchmark's, and not of the product's.** It is about 90 s of all nodes' 540, or 2 ms a crossing (derived). It takes back what the benchmark lost when prompt Takes came.
+
+## The changes
+
+| change | gain alone, for all operators in the run (derived from the profiles) | what it costs |
+| --- | --- | --- |
+| The drain's wait is hurried | 40 s | Above |
+| **A small lot that follows a large one in its block has [eight claimants](few-claimants.md)** | 9 s: 70 signatures a block, from 125, in a model of the peak's pools | More lots that only a Redeem reaches |
+| **The vetoer wakes on blocks.** It woke ten times a second, copied the state, and woke the driver. | 6 s | Nothing. It judged only at blocks and every 2 s before, too. |
+| **A light driver sleeps until the bridge changes.** It decided twice for each Quay block, and on a timer besides. | 6 s | A full operator still decides at each block. |
+| Hidden spends are sought among spent lots, and not all 4,000 | 3 s | A set of the lots' outpoints |
+| An operator's own deposits are sought twice in a timeout, and not at each pass | 1.5 s | One that Quay learns of late is refunded up to a day later. |
+| An attestation's block is checked by a digest in memory, and not by decoding a megabyte | 1.5 s | Nothing |
+| A block is fresh for 400 ms. At 300, each of a busy Quay's was followed by a call for the head. | 1 s, and a quarter of the calls to sequencers | A source that holds blocks back is left 100 ms later. |
+
+No check was dropped.
+
+The old and the new build ran side by side once, with 4 sequencers, 10 operators and 22 blocks of the peak. Operators took 61 s and 42, and sequencers 62 and 48. The machine was starved, so both runs missed their limits on waits, and two more operators of the old build had stepped in as full ones.
+In the loaded blocks its light operators showed no gain there.
+
+## Claims, and not Redeems
+
+`claimed_coins_share` was 0.88 to 0.98. A turn at paying earns about 1,230 coins: two full lots, and a remainder that fits only a few new lots. Four in five of those have other claimants, so after 6 blocks it often redeemed one.
+A model of the peak's pools, turns and choices gave the same range, and compared waits over 8 to 12 seeds:
+
+| the remainder waits, blocks | least share, in 30 blocks | in 120 | median repayment | its p99 in 120 blocks |
+| --- | ---: | ---: | ---: | ---: |
+| 6, as it was | 0.88 | 0.91 | 13 | 92 |
+| 6, with fewer claimants on small lots | 0.86 | 0.88 | 13 | 92 |
+| 36, likewise | 0.89 | not run | 13 | not run |
+| **96, likewise** | 1.00 | 1.00 | 13 | 92 |
+
+Only a wait that reaches the operator's next turn helps, since the remainder then goes into a full lot. So an operator with ample coins, whose credit has lately reached a full lot, holds the remainder for up to 96 blocks. Any other waits 6, as before.
+A short run therefore ends with more credit unclaimed. In the model a run of 400 blocks still had a share of 0.999.
+
+## Why `quay-alone` costs operators more
+
+They took 101 s against 0.3.0's 57. There, one operator checked a large block's signatures [for all](attestations.md). Now each of the three that attest checks them itself, and that scenario has only four operators.
+Two more checks of 1.2 million signatures, at 17 µs, are 41 s (derived). With 2,000 transfers a second, release builds spent half of a full operator on signatures, and the light one took a fifth as much as a full one.
+We left it: the cost is the same three checks with 40 operators or 160, and sharing them would bring back the machinery that attestations replaced.
+
+## Wrong guesses, and what is left
+
+- **That one cost would stand out.** The largest single thing that a light operator does, decoding and inserting rows, is under a microsecond a row.
+- **That a longer wait would cure the Redeems by degrees.** Up to 36 blocks it hardly helps, since a short run's last operators see no new lots.
+- Not built: refund keys kept as bytes (2% of a light operator). Decoding is what rejects a bad key today, so each use would need a check.
+- Not built: deriving a graph once (1.3%). The second derivation is from the mirror's own rows, which is what shows that the mirror can make a Challenge.
+- Not built: flushing no empty block (6% of an idle operator). An operator's newest block is [evidence](old-images.md) against sequencers on old disks.
+- Not built: leaving `deposits` and the links between withdrawals out of the bridge log. That is the one large step left, but the archive and the signers read those rows.
