@@ -67,10 +67,31 @@ A claimer that has shown its secret must claim however late it is, and one that 
 | A node shows a past in which the lock doesn't exist | All nodes are asked once, before the first look. Our first draft asked them in every round, so one silent node could have kept a funder from unlocking. |
 | A node names an absurd fee rate | A claim or a refund pays at most half of its output, and the wallet's cap holds. |
 
+## In TypeScript and the service
+
+| question | options | why |
+| --- | --- | --- |
+| TypeScript's state machine | The Rust one as WebAssembly; **a port** | The client already signs and proves by itself, and the decisions are 90 lines. Both decide the same 69,600 cases, whose digest is in `clients/typescript/test/swap-decisions.json`. A test has the command line finish a swap that TypeScript began. |
+| What the service swaps | A customer's payout; **its own coins** | A claim that pays a customer couldn't be sent again from the words alone, and Keelchain keeps no key that makes a swap in happen once. With its own coins, a key that is lost costs one more maker's fee. |
+| Who names the maker | Each call; **an option** | A token must not make the service call any URL. |
+
+## A test that failed by chance
+
+`whoever_refuses_to_go_on_the_other_gets_its_coins_back_or_is_paid` once ended with a side that was still `unwinding`. The test waited until one client saw every lock ended, took one round, and expected every side to have ended. But a client reads from any node at or above its own floor. So a claimer could read from a sequencer that was a block behind, and rightly see its lock live. The product was right.
+
+| the old check | failures |
+| --- | --- |
+| On one core of a loaded machine | 0 of 46 |
+| The same, with no pause before the last round | 0 of 8 |
+| With one sequencer stopped for 80 ms in every 90 | 4 of 10. Each time that claimer's floor was under the block that returned its lock. |
+
+The tests now wait for each side's state. Reading the rest for the same kind found four more: a search that could time out unnoticed, a funder that had to unlock in a given round, one that took no rounds while its grace ran after a halt, and a guide that had 12 s to agree to a lock. What remains is the product's own grace, which is 10 s at the tests' turns.
+
 ## What is left
 
 - A claimer loses if its claim is not mined, and it is away from showing its secret until the refund, or with no disk until 36 blocks before that. A funder loses if it is away from its refund's height until the lock returns, and the claimer claims late. No watchtower acts for either, though an honest claimer unlocks for its funder.
 - A claimer that can get its claim into the mempool and out again between the funder's looks, for all of 144 blocks, keeps the refund out (replacement cycling). One look at the claim gives the funder the secret.
 - A swap that is off ties the claimer's coins up for 292 blocks. A funder can end that with `lock decline`, once its own refund or cancellation is buried, and nothing does so for it.
 - The memo links a Quay account to its first Keelchain address, as its deposit addresses already do.
-- Swaps are in the command line and in Rust. TypeScript has locks, but not Keelchain's half.
+- Only the command line and Rust run a maker. The web wallet has no button for a swap, though its client can make one and the explorer shows each.
+- A funder with no disk needs an indexer to find a funding that was dropped. Over 10,000 open locks of 0.001 coins, or more pages than 15 s can read, make that search fail, and it says so.

@@ -55,7 +55,7 @@ def test_the_models_are_those_of_the_openapi_document(about: dict[str, str]) -> 
     for name in [
         *("Order", "Part", "Payout", "Entry", "Status", "Deposit", "DepositRefund"),
         *("Invoice", "Payment", "Created", "InvoiceLink", "Quote"),
-        *("Condition", "Share", "Lock"),
+        *("Condition", "Share", "Lock", "Swap"),
     ]:
         assert {it.name for it in fields(getattr(ferrybridge, name))} == set(schemas[name]["properties"])
     for name in ["PayoutState", "Stage", "Cause", "DepositState", "InvoiceState", "Ledger", "Leg", "LockState"]:
@@ -87,6 +87,8 @@ def test_a_lock_and_shares_come_back_as_they_were_ordered(client: Client, about:
         assert (made.order, made.state) == (order, "held")
         client.cancel(key)
     assert (client.locks(), client.lock("00" * 32)) == ([], None)
+    with pytest.raises(ferrybridge.ServiceError, match="--maker"):
+        client.begin_swap("a", "out", 10**6)
 
 
 def test_more_references_than_fit_a_call_each_get_an_address(client: Client) -> None:

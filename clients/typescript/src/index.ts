@@ -55,6 +55,10 @@ export {
 } from "./quay/requests.ts";
 export { type QuayPayee, quayPayeeIn, taggedAddressOf } from "./quay-payees.ts";
 export type { Storage } from "./storage.ts";
+export type { SwapState } from "./swaps/deciding.ts";
+export type { SwapDirection } from "./swaps/maker.ts";
+export type { Swapping, SwapProgress } from "./swaps/swaps.ts";
+export { type SwapTerms, swapTermsIn } from "./swaps/terms.ts";
 export type * from "./types.ts";
 export {
   type Depositing,

@@ -13,6 +13,7 @@ import { addressOf } from "./keelchain/scripts.ts";
 import type { Spent } from "./keelchain/sighash.ts";
 import { needsOf } from "./needs.ts";
 import { mapPaced } from "./pacing.ts";
+import { blob, digest } from "./quay/codec.ts";
 import type { Hex } from "./types.ts";
 import { mnemonicIn } from "./words.ts";
 
@@ -143,7 +144,12 @@ export class Keys {
     return inBulk({ name: "sign", given: { unsigned, spent, secrets } }, start);
   }
 
-  /** Spends a deposit by its refund leaf. */
+  /** The secret of the swap that this wallet makes with these encoded terms. */
+  swapSecret(terms: Uint8Array): Hex {
+    return hex.encode(digest("wallet/swap-secret", blob(this.#secretAt(FIRST)), terms));
+  }
+
+  /** Spends a deposit by its refund leaf, or a swap's output by either leaf. */
   signRefund(sighash: Uint8Array): Uint8Array {
     return schnorr.sign(sighash, this.#secretAt(FIRST));
   }

@@ -11,6 +11,8 @@ import { firstNonce, signRequest, strangerKey, type Timeout } from "./quay/reque
 import { row } from "./quay/rows.ts";
 import type { Hex, Network } from "./types.ts";
 
+const ROWS_A_READ = 100;
+
 /** What Quay proves of a lock. The secret still works on one that is `overdue`. The rest are final. */
 export interface Lock {
   id: Hex;
@@ -45,6 +47,17 @@ export class Locks {
   async get(id: Hex): Promise<Lock | null> {
     await this.quay.refresh();
     return this.quay.get(this.#row(id));
+  }
+
+  /** Some locks, as of any block that this client has not seen passed. */
+  async read(ids: Hex[]): Promise<(Lock | null)[]> {
+    const locks = [];
+    for (let first = 0; first < ids.length; first += ROWS_A_READ) {
+      const wanted = ids.slice(first, first + ROWS_A_READ).map((id) => this.#row(id));
+      const read = await this.quay.read(wanted);
+      locks.push(...wanted.map((row) => read.get(row)));
+    }
+    return locks;
   }
 
   /**

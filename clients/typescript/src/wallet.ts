@@ -69,6 +69,7 @@ import {
 import * as rows from "./quay/rows.ts";
 import { quayPayeeIn } from "./quay-payees.ts";
 import { addressesToReopen, Reopener } from "./reopening.ts";
+import { Swaps } from "./swaps/swaps.ts";
 import type { Deposit, Hex, Page, ReclaimForm, WithdrawalPage } from "./types.ts";
 import { updates } from "./updates.ts";
 
@@ -145,6 +146,8 @@ export class Wallet {
   readonly addresses: Addresses;
   /** Asks to be paid, and pays links. */
   readonly invoices: Invoicing;
+  /** Crosses between the ledgers with a maker, and no operator. */
+  readonly swaps: Swaps;
   readonly #pending: Pending;
   /** The signatures of the pending requests that a call is waiting for. */
   readonly #awaited = new Set<Hex>();
@@ -173,6 +176,7 @@ export class Wallet {
       isAdvanced: (payment) => this.#isAdvanced(payment),
       isHeard: () => !this.#isAbandoned,
     });
+    this.swaps = new Swaps(bridge, this, this.#payer);
     this.#rejections = new Rejections(
       bridge.storage,
       `${bridge.network.id}/rejected/${keys.accountKey}`,

@@ -1,10 +1,15 @@
-//! Locks and requests that pay many, as a service's account meets them.
+//! Locks, swaps and requests that pay many, as a service's account meets them.
 
+use bitcoin::OutPoint;
 use harness::bridge::Wallets;
 use quay_state::{Amount, Expiry, LockTerms, Payment, PaymentKey, Secret, Timeout};
 use serde_json::{Value, json};
 
 use super::firm::{FUNDS, Firm, Server, payee, until};
+use crate::wallet::{
+    swaps::commands::{make, trader, until_spent},
+    user::Town,
+};
 
 const SECRET: Secret = Secret([8; 32]);
 
@@ -113,4 +118,53 @@ async fn a_payout_pays_many_once_and_each_share_has_its_entry() {
     std::fs::remove_file(server.stop().await).unwrap();
     assert_eq!(pay(&Server::start(&firm.user, "").await).await["request"], paid["request"]);
     assert_eq!((firm.balance_of(payee(0)).await, firm.balance_of(payee(1)).await), (5, 7));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_service_swaps_once_each_way_through_a_kill_and_its_feed_proves_both() {
+    let firm = Firm::within(Town::with_no_blocks().await).await;
+    let (town, (maker, makers_coin)) = (&firm.town, trader(&firm.town, "maker").await);
+    let (_making, url) = make(&maker, "").await;
+    let options = format!("--maker {url}");
+    let mut server = Server::start(&firm.user, &options).await;
+    let begin = async |server: &Server, key: &str, order: &Value| {
+        let call = async || Some(server.api.post(&format!("/v1/swaps/{key}"), order.clone()).await);
+        until(async || call().await.filter(|it| it["code"] != "unavailable")).await
+    };
+    let swapped = async |server: &Server, key: &str| {
+        let look = async || Some(server.api.get(&format!("/v1/swaps/{key}")).await);
+        until(async || look().await.filter(|it| it["state"] == "swapped")).await
+    };
+    let mine = async |blocks| _ = town.bridge.controls.mine(blocks).await.unwrap();
+    let out = json!({ "direction": "out", "amount": 5_000_000 });
+    for (field, value) in [("fee_max", 1), ("confirmations", 13), ("amount", 5)] {
+        let mut bad = out.clone();
+        bad[field] = value.into();
+        assert_eq!(begin(&server, "a", &bad).await["code"], "invalid", "{field}");
+    }
+    let lock = begin(&server, "a", &out).await["lock"].clone();
+    let funding = until_spent(town, makers_coin).await;
+    server.process.kill().await.unwrap();
+    mine(4).await;
+    let server = Server::start(&firm.user, &options).await;
+    assert_eq!(begin(&server, "a", &out).await["lock"], lock);
+    let claim = until_spent(town, OutPoint::new(funding, 0)).await;
+    mine(4).await;
+    swapped(&server, "a").await;
+
+    let back = json!({ "direction": "in", "amount": 3_000_000 });
+    assert_eq!(begin(&server, "a", &back).await["code"], "key_reused");
+    let other_lock = begin(&server, "b", &back).await["lock"].clone();
+    until_spent(town, OutPoint::new(claim, 0)).await;
+    mine(4).await;
+    assert_eq!(swapped(&server, "b").await["keelchain_amount"], 3_000_000);
+    let legs = legs(&server, 2).await;
+    assert_eq!(
+        (&legs[0], &legs[1][1]),
+        (&json!([-5_000_000, "lock", null, null]), &json!("unlock"))
+    );
+    assert!((2_990_000..3_000_000).contains(&legs[1][0].as_u64().unwrap()), "{legs}");
+    let feed = server.api.feed_of(1).await;
+    let sources = feed.iter().filter(|entry| !entry["leg"].is_null()).map(|entry| &entry["source"]);
+    assert_eq!(Vec::from_iter(sources), [&lock, &other_lock]);
 }

@@ -66,7 +66,7 @@ async fn a_call_that_is_not_allowed_or_not_sound_pays_nothing() {
     other.token = "0".repeat(64);
     assert_eq!(other.pay("a", &order).await.unwrap()["code"], "unauthorized");
     assert_eq!(other.get("/v1/feed").await["code"], "unauthorized");
-    assert_eq!(other.get("/openapi.json").await["paths"].as_object().unwrap().len(), 21);
+    assert_eq!(other.get("/openapi.json").await["paths"].as_object().unwrap().len(), 22);
     other.token =
         std::fs::read_to_string(server.about["watch_token_file"].as_str().unwrap()).unwrap();
     assert_eq!(other.pay("a", &order).await.unwrap()["code"], "forbidden");

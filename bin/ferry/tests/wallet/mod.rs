@@ -24,7 +24,7 @@ mod outages;
 mod overlaps;
 mod paying_once;
 mod roster_announcements;
-mod swaps;
+pub mod swaps;
 pub(crate) mod user;
 
 use std::time::Duration;

@@ -67,7 +67,11 @@ impl Town {
     }
 
     pub async fn restore(&self, name: &str, of: &User) -> User {
-        self.make(name, "restore --no-passphrase", of.words()).await
+        self.restore_from(name, of.words()).await
+    }
+
+    pub async fn restore_from(&self, name: &str, words: &str) -> User {
+        self.make(name, "restore --no-passphrase", words).await
     }
 
     /// A new key that acts for `of`'s account.

@@ -29,6 +29,7 @@ from .models import (
     Stage,
     Statement,
     Status,
+    Swap,
 )
 
 __all__ = [
@@ -61,6 +62,7 @@ __all__ = [
     "Stage",
     "Statement",
     "Status",
+    "Swap",
     "Unavailable",
     "coins",
     "read_event",

@@ -29,6 +29,7 @@ from .models import (
     Quote,
     Statement,
     Status,
+    Swap,
     known_fields,
 )
 from .transport import Transport
@@ -210,6 +211,18 @@ class Client:
     def unlock(self, lock_id: str, secret: str) -> Lock:
         """Pays a lock to its payee by showing everyone its secret, which is in hex."""
         return Lock.from_json(self._call(_path("locks", lock_id, "unlock"), body={"secret": secret}))
+
+    def begin_swap(
+        self, key: str, direction: str, amount: int, *, fee_max: int | None = None, confirmations: int | None = None
+    ) -> Swap:
+        """Swaps `in` to Quay or `out` of it with the service's `--maker`, once for each `key`."""
+        order = {"direction": direction, "amount": amount, "fee_max": fee_max, "confirmations": confirmations}
+        return Swap(**known_fields(Swap, self._call(_path("swaps", key), body=order)))
+
+    def swap(self, key: str) -> Swap | None:
+        """The swap with this key as it stands, if there is one."""
+        answer = self._find(_path("swaps", key))
+        return Swap(**known_fields(Swap, answer)) if answer else None
 
     def entries(self, after: int = 0, *, reference: str | None = None, wait_s: int = 0) -> Iterator[Entry]:
         """The feed after the entry numbered `after`. It waits up to `wait_s` for the first."""

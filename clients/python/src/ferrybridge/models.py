@@ -99,6 +99,17 @@ class Lock:
 
 
 @dataclass(frozen=True)
+class Swap:
+    """A swap of the account's own coins between the ledgers. Credit its coins on Quay only from the feed."""
+
+    key: str
+    order: Json
+    lock: str | None
+    state: str | None
+    keelchain_amount: int | None
+
+
+@dataclass(frozen=True)
 class Part:
     """One of a payout's withdrawals. Its `txid` can be replaced until it is `paid`."""
 

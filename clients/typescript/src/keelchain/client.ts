@@ -129,6 +129,12 @@ export class Keelchain {
     return (1_000 * fees.ancestor) / ancestorsize;
   }
 
+  /** What a transaction in the mempool pays, by itself and with its descendants. */
+  async mempoolEntry(txid: Hex): Promise<{ fee: number; vbytes: number; descendantFee: number }> {
+    const { fees, vsize } = await this.#ask("getmempoolentry", [txid]);
+    return { fee: fees.base, vbytes: vsize, descendantFee: fees.descendant };
+  }
+
   /** What a transaction and its unmined ancestors lack of `feeRate`, in units. A mined one lacks none. */
   async feeLacking(txid: Hex, feeRate: number): Promise<number> {
     const entry = await this.#ask("getmempoolentry", [txid]).catch((error: Error) => {

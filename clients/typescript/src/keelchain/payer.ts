@@ -149,6 +149,14 @@ export class Payer {
     return paymentMax((await this.#fundsFor(script)).funds, script);
   }
 
+  /** The mined coins that nothing spends, and that no dropped payment needs. */
+  async spareCoins(): Promise<Coin[]> {
+    const standing = await this.#unburied.look();
+    const needed = new Set(standing.dropped.flatMap((it) => standing.lineOf(it)));
+    const free = standing.unspents.filter((coin) => coin.height !== null && !coin.spender);
+    return free.filter((coin) => !needed.has(outpointOf(coin)));
+  }
+
   async dropped(): Promise<DroppedPayment[]> {
     if (!this.#unburied.has((it) => !it.isGivenUp || !!it.marker)) return [];
     const standing = await this.#unburied.look();

@@ -37,7 +37,12 @@ export const ANSWERS = {
   getrawtransaction: v.object({ hex: bytes, confirmations: v.optional(whole, 0) }),
   getmempoolentry: v.object({
     ancestorsize: v.pipe(whole, v.minValue(1)),
-    fees: v.object({ ancestor: units }),
+    vsize: v.optional(v.pipe(whole, v.minValue(1)), 1),
+    fees: v.object({
+      ancestor: units,
+      base: v.optional(units, 0),
+      descendant: v.optional(units, 0),
+    }),
   }),
   getdescriptoractivity: v.object({
     activity: v.array(

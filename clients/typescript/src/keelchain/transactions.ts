@@ -1,5 +1,5 @@
-// The two transactions that a user makes: a plain payment, and a Refund. Each is signed here, or
-// by an outside wallet as a PSBT (BIP 174 and 371).
+// The transactions that a user makes: a plain payment, a Refund, and a swap's. Each is signed here,
+// and the first two also by an outside wallet as a PSBT (BIP 174 and 371).
 
 import { base64, hex } from "@scure/base";
 import { RawTx, SigHash, TaprootControlBlock, Transaction } from "@scure/btc-signer";
@@ -20,7 +20,7 @@ import { sighashOf } from "./sighash.ts";
 const KEY_INPUT_VBYTES = 58;
 /** As many as fit in the 100,000 vbytes that nodes relay. */
 export const INPUTS_MAX = 1_700;
-const REPLACEABLE = 0xfffffffd;
+export const REPLACEABLE = 0xfffffffd;
 const BLANK_SIGNATURE = new Uint8Array(64);
 const BLANK_COIN = { txid: "11".repeat(32), value: 21e14 };
 
@@ -36,18 +36,24 @@ export function outpointOf({ txid, vout }: { txid: Hex; vout: number }): string 
   return `${txid}:${vout}`;
 }
 
-interface Output {
+export interface Output {
   script: Uint8Array;
   value: number;
 }
 
-/** Coins that are all spent in one way: by the user's keys alone, or by a deposit's refund leaf. */
+/** Coins that are all spent in one way: by the user's keys alone, or by a leaf with the first key. */
 interface Spending {
   coins: Coin[];
   /** That of each coin that names none. */
   script: Uint8Array;
   sequence: number;
   deposit?: DepositOutput;
+  /** A swap's claim, with its `secret`, or its refund. */
+  leaf?: { script: Uint8Array; controlBlock: Uint8Array; secret?: Uint8Array };
+}
+
+function leafOf({ deposit, leaf }: Spending): Spending["leaf"] {
+  return deposit ? { script: deposit.refundLeaf, controlBlock: deposit.controlBlock } : leaf;
 }
 
 /** A transaction that lacks only its signatures. */
@@ -86,15 +92,19 @@ function encoded({ from, outputs, lockTime = 0 }: Draft, witnesses?: Uint8Array[
 
 /** It goes by way of bytes, since the library's `addInput` looks at every earlier input. */
 function build(draft: Draft, witnesses?: Uint8Array[][]): Transaction {
-  return Transaction.fromRaw(encoded(draft, witnesses), { allowUnknownInputs: true });
+  const allowed = { allowUnknownInputs: true, allowUnknownOutputs: true };
+  return Transaction.fromRaw(encoded(draft, witnesses), allowed);
 }
 
 function withSignatures(draft: Draft, signatureOf: (input: number) => Uint8Array): Transaction {
-  const { deposit } = draft.from;
-  const path = deposit ? [deposit.refundLeaf, deposit.controlBlock] : [];
+  const leaf = leafOf(draft.from);
+  const [secret, path] = [
+    leaf?.secret ? [leaf.secret] : [],
+    leaf ? [leaf.script, leaf.controlBlock] : [],
+  ];
   return build(
     draft,
-    draft.from.coins.map((_, at) => [signatureOf(at), ...path]),
+    draft.from.coins.map((_, at) => [...secret, signatureOf(at), ...path]),
   );
 }
 
@@ -103,16 +113,16 @@ export function txidOf(draft: Draft): Hex {
 }
 
 export async function signed(keys: Keys, draft: Draft, start?: StartWorker): Promise<Transaction> {
-  const { coins, deposit } = draft.from;
+  const [{ coins }, leaf] = [draft.from, leafOf(draft.from)];
   const spent = spentBy(draft.from);
   const signHere = () => {
     const sighash = sighashOf(build(draft), spent);
     return mapPaced(coins, (_, at) => {
-      const message = sighash(at, SigHash.DEFAULT, deposit?.refundLeaf);
-      return deposit ? keys.signRefund(message) : keys.signPayment(message, spent[at]!.script);
+      const message = sighash(at, SigHash.DEFAULT, leaf?.script);
+      return leaf ? keys.signRefund(message) : keys.signPayment(message, spent[at]!.script);
     });
   };
-  const isBulk = !deposit && coins.length >= BULK_INPUTS_MIN;
+  const isBulk = !leaf && coins.length >= BULK_INPUTS_MIN;
   const fromWorker = isBulk && (await keys.signPayments(encoded(draft), spent, start));
   const signatures = fromWorker || (await signHere());
   return withSignatures(draft, (at) => signatures[at]!);

@@ -23,6 +23,27 @@ type KeyUse =
  */
 export type KeyStanding = KeyUse | { is: "unpaid"; height: number };
 
+/** The row of the key with this digest. */
+export function keyRow(account: Hex, key: Hex): Row<KeyUse> {
+  const place = digest("quay/payment-key/row", id32(account), id32(key));
+  return row(228, [blob(place)], (from) =>
+    from.variant<KeyUse>(
+      () => ({ is: "closed" }),
+      () => ({
+        is: "paid",
+        payee: from.id32(),
+        amount: from.number(),
+        confirmed: {
+          id: from.id32(),
+          height: from.number(),
+          number: from.option(() => from.number()),
+        },
+      }),
+      () => ({ is: "unknown" }),
+    ),
+  );
+}
+
 export class PaymentKey {
   readonly #digest: Hex;
   readonly #row: Row<KeyUse>;
@@ -38,23 +59,7 @@ export class PaymentKey {
     // A spreadsheet saves 00101 as 101, so those are one key.
     const canonical = name.replace(/^0+(?=[0-9]+$)/, "");
     this.#digest = hex.encode(digest("quay/payment-key", id32(account), text(canonical)));
-    const place = digest("quay/payment-key/row", id32(account), id32(this.#digest));
-    this.#row = row(228, [blob(place)], (from) =>
-      from.variant<KeyUse>(
-        () => ({ is: "closed" }),
-        () => ({
-          is: "paid",
-          payee: from.id32(),
-          amount: from.number(),
-          confirmed: {
-            id: from.id32(),
-            height: from.number(),
-            number: from.option(() => from.number()),
-          },
-        }),
-        () => ({ is: "unknown" }),
-      ),
-    );
+    this.#row = keyRow(account, this.#digest);
   }
 
   /** All that Quay sees of it, for a new request. */

@@ -19,6 +19,8 @@ import type {
   Quote,
   Statement,
   Status,
+  Swap,
+  SwapOrder,
 } from "./models.ts";
 import { type Query, ServiceError, Transport } from "./transport.ts";
 
@@ -207,6 +209,16 @@ export class WalletService {
   /** Pays a lock to its payee by showing everyone its secret, which is in hex. */
   unlock(id: string, secret: string): Promise<Lock> {
     return this.#transport.call(path("locks", id, "unlock"), {}, { secret });
+  }
+
+  /** Swaps with the service's `--maker`, once for each `key`. */
+  beginSwap(key: string, order: SwapOrder): Promise<Swap> {
+    return this.#transport.call(path("swaps", key), {}, order);
+  }
+
+  /** The swap with this key as it stands, if there is one. */
+  swap(key: string): Promise<Swap | undefined> {
+    return this.#find(path("swaps", key));
   }
 
   /** The feed after the entry numbered `after`. It waits up to `waitS` for the first. */

@@ -1,5 +1,7 @@
 // What the wallet service takes and gives. Its `/openapi.json` describes every field.
 
+import type { SwapState } from "../swaps/deciding.ts";
+
 export type PayoutState =
   | "pending"
   | "held"
@@ -43,6 +45,23 @@ export interface Share {
   amount: number;
   memo?: string | null;
   reference?: string | null;
+}
+
+/** Coins to move between the account and the service's own Keelchain wallet. */
+export interface SwapOrder {
+  direction: "in" | "out";
+  amount: number;
+  fee_max?: number | null;
+  confirmations?: number | null;
+}
+
+/** Its `state` is null until it has begun. Credit its coins on Quay only from the feed. */
+export interface Swap {
+  key: string;
+  order: SwapOrder;
+  lock: string | null;
+  state: SwapState | null;
+  keelchain_amount: number | null;
 }
 
 /** A lock from or to the account. Credit its coins only from the feed. */

@@ -33,6 +33,8 @@ test("the client of the wallet service does all that the service offers", async 
   await ferry(...wallet, "sign", file);
   await service.cancel("unwanted");
 
+  await assert.rejects(service.beginSwap("a", { direction: "out", amount: 1e6 }), /--maker/);
+
   const expiry_s = Math.floor(Date.now() / 1_000) + 600;
   const { invoice } = await service.createInvoice({ key: "order 1", amount: 1_000_000, expiry_s });
   const ann = await service.address("ann", { fast: true });

@@ -1,6 +1,6 @@
 // The explorer's addresses, and what it says of each kind of thing.
 
-import type { Item, Listing, PageType } from "@ferrybridge/client";
+import { type Item, type Listing, type PageType, swapTermsIn } from "@ferrybridge/client";
 import type { Tone } from "../ui/parts.tsx";
 import { coins, count, date } from "./format.ts";
 import { invoiceInMemo } from "./invoice.ts";
@@ -261,21 +261,29 @@ function describeAlone(item: Item, { wasCancelled, refunded }: Ending): Descript
         ],
       };
     }
-    case "lock":
+    case "lock": {
+      const swap = swapTermsIn(item.memo);
       return {
-        title: `Lock of ${coins(item.amount)}`,
+        title: `${swap ? "Swap" : "Lock"} of ${coins(item.amount)}`,
         name: { type: "request", id: item.request },
         standing: standing(item.kind, item.state),
         facts: [
           ["From", account(item.from)],
           ["For", account(item.to)],
-          ["Payer's memo", item.memo ? { quoted: item.memo } : null],
+          ["Payer's memo", item.memo && !swap ? { quoted: item.memo } : null],
+          [
+            "Asks on Keelchain",
+            swap && `${coins(swap.amount)}, ${count(swap.confirmations, "block")} deep`,
+          ],
+          ["From a coin of", transaction(swap && swap.coin.replace(/:.*/, ""))],
+          ["Refundable after", keelchainBlock(swap && swap.refundHeight)],
           ["Hash", item.hash],
           ["Times out", item.timeout_s === null ? null : date(item.timeout_s * 1_000)],
           ["Times out at", keelchainBlock(item.timeout_height)],
           ["Secret", item.secret],
         ],
       };
+    }
     case "request":
       return {
         title: `Request: ${item.action.replaceAll("_", " ")}`,

@@ -61,6 +61,38 @@ test("a withdrawal's fee is what its account lost", () => {
   assert.deepEqual([fee("paid"), fee("reclaimed")], ["0.000021 coins", "0.000001 coins"]);
 });
 
+test("a lock's page shows the swap in its memo, and any other memo as the payer's", () => {
+  const keys = [...Array(64).fill(7), 32, ...Array(32).fill(0xab)];
+  const terms = Buffer.from([0xa0, 0x8d, 6, 0xe8, 7, 4, ...keys, 1, 9]).toString("base64");
+  const lock = { kind: "lock", ...listed, state: "open", request: TXID, amount: 200_000 } as const;
+  const rest = {
+    from: "a",
+    to: "b",
+    hash: TXID,
+    timeout_s: null,
+    timeout_height: 1_144,
+    secret: null,
+  };
+  const shown = (memo: string) => {
+    const { title, facts } = describe({ ...lock, ...rest, timeline: [], memo });
+    return [title, ...facts.slice(2, 6).map(([, value]) => value)];
+  };
+  assert.deepEqual(shown(`swap1:${terms}`), [
+    ...["Swap of 0.002 coins", null, "0.001 coins, 4 blocks deep"],
+    ...[
+      { type: "transaction", id: TXID },
+      { type: "keelchain_block", id: 1_000 },
+    ],
+  ]);
+  assert.deepEqual(shown("swap1:AA=="), [
+    "Lock of 0.002 coins",
+    { quoted: "swap1:AA==" },
+    null,
+    null,
+    null,
+  ]);
+});
+
 test("a block's page marks the crossings that a reorg took from it", () => {
   const moved = (item: DepositItem | WithdrawalItem) =>
     describe(item, undefined, { type: "keelchain_block", id: "7" }).moved !== undefined;

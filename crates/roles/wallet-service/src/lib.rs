@@ -11,6 +11,7 @@
 //! | `invoices` | makes invoices, and gives each its state |
 //! | `owners` | tells which customer or invoice a payment is for |
 //! | `deposits` | follows deposits from the mempool on, and refunds them |
+//! | `swaps` | swaps the account's own coins between the ledgers |
 //! | `events` | tells a webhook of each change |
 //! | `feed` | lists each change of the balance, and proves the list |
 //! | `statement`, `reserves` | make documents that others can check |
@@ -36,3 +37,4 @@ mod owners;
 mod payouts;
 mod reserves;
 mod statement;
+mod swaps;

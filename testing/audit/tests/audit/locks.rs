@@ -16,6 +16,8 @@ const SECRET: Secret = Secret([8; 32]);
 /// The first of its locks is unlocked while it is overdue, the second is declined, and the third returns.
 fn played() -> (World, [LockId; 3]) {
     let (mut world, to) = (begin(), By::Stranger.key().id());
+    // The audit must be the one to find a planted bug.
+    (world.must_be_solvent, world.checks_invariants) = (false, false);
     let fee = world.state.rules().fee * 4;
     let payments = vec![Payment { to, amount: coins(1), memo: String::new() }; 2];
     assert!(world.request(By::User, fee, Action::PayMany { payments }).is_accepted());
@@ -43,7 +45,9 @@ fn played() -> (World, [LockId; 3]) {
 
 #[test]
 fn the_books_follow_each_way_that_a_lock_ends() {
-    assert_clean(&Story::of(&played().0).audit(), &[]);
+    let (world, _) = played();
+    assert_clean(&Story::of(&world).audit(), &[]);
+    assert!(world.margin().is_some() && world.state.check_invariants().is_ok());
 }
 
 #[test]

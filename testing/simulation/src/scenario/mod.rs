@@ -98,7 +98,7 @@ pub struct Scenario {
     pub lenders: Vec<Amount>,
     /// What users ask to be paid.
     pub withdrawals: Vec<Withdrawal>,
-    /// How many locks users make, each beside a request that pays many. No seed draws any.
+    /// How many locks users make, each beside a request that pays many. One seed in eight draws some.
     pub locks: u32,
     /// Changes of the roster, each with the tick before which it doesn't begin.
     pub shifts: Vec<(u32, Shift)>,

@@ -24,7 +24,7 @@ use crate::wallet::{
 const FUNDS: Amount = Amount::from_sat(20_000_000);
 
 /// A user with coins on Quay, and with one coin on Keelchain.
-async fn trader(town: &Town, name: &str) -> (User, OutPoint) {
+pub async fn trader(town: &Town, name: &str) -> (User, OutPoint) {
     let user = town.user(name).await;
     fund_on_quay(town, &[user.key().id()], FUNDS).await;
     let gift = TxOut { value: FUNDS, script_pubkey: user.script() };
@@ -33,14 +33,14 @@ async fn trader(town: &Town, name: &str) -> (User, OutPoint) {
 }
 
 /// The maker's process, and its URL.
-async fn make(maker: &User, options: &str) -> (Child, String) {
+pub async fn make(maker: &User, options: &str) -> (Child, String) {
     let mut process = maker.start(format!("swap make --listen 127.0.0.1:0 {options}").trim());
     let line = BufReader::new(process.stdout.take().unwrap()).lines().next_line().await;
     let about: Value = serde_json::from_str(&line.unwrap().unwrap()).unwrap();
     (process, about["url"].as_str().unwrap_or_else(|| panic!("{about}")).into())
 }
 
-async fn until_spent(town: &Town, outpoint: OutPoint) -> Txid {
+pub async fn until_spent(town: &Town, outpoint: OutPoint) -> Txid {
     let wait = async {
         loop {
             if let Some(by) = town.bridge.keelchain.spenders(&[outpoint]).await.unwrap().remove(0) {
@@ -198,5 +198,55 @@ async fn a_maker_cannot_pass_off_an_earlier_swap_as_a_new_one() {
     // The second run finds the first's note of the order.
     for _ in 0..2 {
         assert!(alice.fail(&second).await.contains("an earlier swap"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn at_four_confirmations_both_processes_may_be_killed_after_every_block_in_both_directions() {
+    let town = Town::with_no_blocks().await;
+    playground::start_relay(&town.bridge).await.unwrap();
+    let ((mut alice, alices_coin), (mut maker, makers_coin)) =
+        (trader(&town, "alice").await, trader(&town, "maker").await);
+    let words = [&alice, &maker].map(|user| user.words().to_owned());
+    for (direction, coin) in [("in", alices_coin), ("out", makers_coin)] {
+        let (mut making, url) = make(&maker, "").await;
+        let mut taking = alice.start(&format!("swap {direction} 0.05 --maker {url}"));
+        let output = OutPoint::new(until_spent(&town, coin).await, 0);
+        for depth in 1..=8 {
+            taking.kill().await.unwrap();
+            making.kill().await.unwrap();
+            if depth < 5 {
+                let spenders = town.bridge.keelchain.spenders(&[output]).await.unwrap();
+                assert_eq!(spenders, [None], "the secret is out at a depth of {}", depth - 1);
+            }
+            town.bridge.controls.mine(1).await.unwrap();
+            // The first claim is lost with both disks, and the second is mined.
+            if depth == 5 {
+                alice = town.restore_from(&format!("alice {direction}"), &words[0]).await;
+                maker = town.restore_from(&format!("maker {direction}"), &words[1]).await;
+            }
+            (making, taking) = (make(&maker, "").await.0, alice.start("swap finish"));
+            if depth >= 4 {
+                until_spent(&town, output).await;
+            }
+            if depth == 4 {
+                taking.kill().await.unwrap();
+                making.kill().await.unwrap();
+                town.bridge.controls.clear_mempool().await.unwrap();
+            }
+        }
+        town.bridge.controls.mine(1).await.unwrap();
+        for user in [&alice, &maker] {
+            let swaps = user.run("swap finish").await["swaps"].take();
+            assert!(states(&swaps).iter().all(|state| *state == "swapped"), "{swaps}");
+        }
+        let moved = if direction == "in" { 5_000_000 } else { 0 };
+        let (on_quay, on_keelchain) = (FUNDS.to_sat() + moved, FUNDS.to_sat() - moved);
+        for (user, expected) in
+            [(&alice, [on_quay, on_keelchain]), (&maker, [on_keelchain, on_quay])]
+        {
+            let held = held(user).await;
+            assert!((0..2).all(|nth| held[nth].abs_diff(expected[nth]) < 50_000), "{held:?}");
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Swaps at four confirmations. Each ends with both sides whole, whatever one side or a ledger does.
 
-mod commands;
+pub mod commands;
 mod pair;
 mod restoring;
 

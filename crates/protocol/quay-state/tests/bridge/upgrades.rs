@@ -2,7 +2,7 @@
 
 use params::KeelHeight;
 use quay_state::{
-    AccountId, Action, Amount, Forge, NetworkId, Nonce, Rejection,
+    AccountId, Action, Amount, Forge, LockTerms, NetworkId, Nonce, Rejection, Secret, Timeout,
     bridge::{BridgeAction, BridgeRefusal, Facts, Member, Upgrades},
 };
 use testkit::world::{By, World};
@@ -63,6 +63,20 @@ fn a_cheating_sequencer_and_all_operators_neither_block_new_rules_nor_put_them_o
         signal(&mut world, (0..4).map(By::Operator).chain([By::Sequencer(3)]), version);
     }
     assert_starts_in(&mut world, LONG_NOTICE - 4);
+}
+
+#[test]
+fn a_lock_outlasts_an_upgrade() {
+    let (mut world, secret, to) = (under_version_1(), Secret([8; 32]), By::Stranger.key().id());
+    let (amount, timeout) = (Amount::ONE_BTC, Timeout::KeelchainHeight(world.state.tip() + 100));
+    let terms = LockTerms { to, amount, hash: secret.hash(), timeout, memo: String::new() };
+    let (fee, before) = (world.state.rules().fee * 3, world.state.balance(&to));
+    assert!(world.request(By::User, fee, Action::Lock(terms.into())).is_accepted());
+    signal(&mut world, (0..3).map(By::Sequencer), 2);
+    assert_starts_in(&mut world, LONG_NOTICE);
+    let lock = *world.state.locks.iter().next().unwrap().0;
+    assert!(world.request(By::User, Amount::ZERO, Action::Unlock { lock, secret }).is_accepted());
+    assert_eq!(world.state.balance(&to), before + amount);
 }
 
 #[test]

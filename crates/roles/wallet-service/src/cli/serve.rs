@@ -21,6 +21,7 @@ use crate::{
     events,
     http::{Service, Settings, Started, Tokens, checkout_router, router},
     names::{check_name, check_url},
+    swaps::Swaps,
 };
 
 const START_PAUSE: Duration = Duration::from_secs(1);
@@ -69,6 +70,9 @@ pub struct Serve {
     /// course to run out within six hours.
     #[arg(long, value_name = "COINS", value_parser = parse_coins)]
     low_balance: Option<Amount>,
+    /// Swap with the maker at this URL when a call asks, and finish this wallet's swaps.
+    #[arg(long, value_name = "URL", value_parser = web_url, conflicts_with = "watch_only")]
+    maker: Option<String>,
     /// Serve over TLS, with this certificate chain in PEM.
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
@@ -93,12 +97,7 @@ impl Serve {
             "anyone on the way could change the address that a payer sees; add --tls-certificate, or \
              listen on loopback behind a proxy that has TLS"
         );
-        let settings = Settings {
-            checkout_url: <_>::default(),
-            shop_name: self.shop_name.clone(),
-            webhook: self.webhook().context("can't use the webhook")?,
-            low_balance: self.low_balance.unwrap_or_default(),
-        };
+        let webhook = self.webhook().context("can't use the webhook")?;
         let certificate = Certificate::load(tls.as_ref(), &Monitor::new("wallet"))?;
         let public = context.network.load()?;
         let (id, wallet) = match self.watch_only {
@@ -106,8 +105,17 @@ impl Serve {
             None => WalletFile::load(&context.wallet).map(|it| (it.1.account.id(), Some(it)))?,
         };
         let (account, database) = self.paying.place.open_offline(context, public, id).await?;
-        events::set_queueing(&account.database, settings.webhook.is_some()).await?;
+        events::set_queueing(&account.database, webhook.is_some()).await?;
         let keys = wallet.as_ref().map(|(_, keys)| keys.clone());
+        let open_swaps =
+            |(maker, keys)| Swaps::open(maker, (&context.wallet, keys), account.bridge.clone());
+        let settings = Settings {
+            checkout_url: <_>::default(),
+            shop_name: self.shop_name.clone(),
+            webhook,
+            low_balance: self.low_balance.unwrap_or_default(),
+            swaps: self.maker.as_deref().zip(keys.clone()).map(open_swaps).transpose()?,
+        };
         let service = Service::new(account.clone(), keys, settings);
         let try_to_start = async || match self.start(&account, wallet.as_ref()).await {
             Err(error) if !may_pass(&error) => Err(error),
@@ -169,6 +177,7 @@ impl Serve {
         };
         tokio::select! {
             refused = work => refused,
+            never = service.tend_swaps() => match never {},
             stopped = serving => Ok(stopped?),
         }
     }

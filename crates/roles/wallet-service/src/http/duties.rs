@@ -27,9 +27,10 @@ const DEPOSITS: &str = "deposits";
 const MEMPOOL: &str = "mempool";
 const SCAN: &str = "scan";
 const INVOICES: &str = "invoices";
+const SWAPS: &str = "swaps";
 const WEBHOOK: &str = "webhook";
 /// What each problem can begin with.
-pub(super) const SUBJECTS: [&str; 12] = [
+pub(super) const SUBJECTS: [&str; 13] = [
     START,
     FEED,
     BRIDGE,
@@ -41,6 +42,7 @@ pub(super) const SUBJECTS: [&str; 12] = [
     MEMPOOL,
     SCAN,
     INVOICES,
+    SWAPS,
     WEBHOOK,
 ];
 
@@ -104,6 +106,12 @@ impl Service {
             self.deliver_events(),
         )
         .0
+    }
+
+    /// It doesn't wait for the service to have started, since a halt of Quay must not hold a claim up.
+    pub async fn tend_swaps(&self) -> Infallible {
+        let Some(swaps) = &self.settings.swaps else { return std::future::pending().await };
+        self.keep_doing(SWAPS, RESTING, async || swaps.round().await).await
     }
 
     async fn follow_feed(&self, is_fed: &AtomicBool) -> Infallible {

@@ -13,6 +13,7 @@ mod payouts;
 mod problem;
 mod quotes;
 mod service;
+mod swaps;
 
 use std::sync::Arc;
 
@@ -49,6 +50,7 @@ pub(crate) fn router(service: Arc<Service>, tokens: Tokens) -> Router {
         .routes(routes!(locks::list_locks))
         .routes(routes!(locks::lock))
         .routes(routes!(locks::unlock))
+        .routes(routes!(swaps::begin_swap, swaps::swap))
         .routes(routes!(addresses::addresses))
         .routes(routes!(deposits::list_deposits))
         .routes(routes!(deposits::deposit))

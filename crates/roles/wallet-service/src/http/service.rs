@@ -18,6 +18,7 @@ use crate::{
     invoices::{self, Invoices, Issuers},
     owners::Owners,
     payouts::{NewNames, Sender},
+    swaps::Swaps,
 };
 
 pub(super) const PAYOUTS: &str = "payouts";
@@ -52,6 +53,8 @@ pub(crate) struct Settings {
     pub shop_name: Option<String>,
     pub webhook: Option<webhook::Receiver>,
     pub low_balance: bitcoin::Amount,
+    /// With `--maker`.
+    pub swaps: Option<Swaps>,
 }
 
 /// What the service has once Quay has answered, and the checks of a start have passed.

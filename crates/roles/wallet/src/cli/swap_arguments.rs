@@ -6,10 +6,7 @@ use bitcoin::Amount;
 use clap::{Args, Subcommand, value_parser};
 
 use super::amounts::parse_coins;
-use crate::swaps::CONFIRMATIONS_MAX;
-
-/// Four survive a reorg of three blocks.
-const CONFIRMATIONS: u32 = 4;
+use crate::swaps::{CONFIRMATIONS, CONFIRMATIONS_MAX};
 
 /// Swaps with a maker, whom you need not trust. They need no operator.
 #[derive(Debug, Subcommand)]

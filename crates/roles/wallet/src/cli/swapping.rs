@@ -1,11 +1,9 @@
 //! `swap`: taking one, finishing those under way, and making a market.
 
-use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Context, ensure};
-use bitcoin::{Amount, OutPoint};
+use anyhow::{Context, anyhow, ensure};
 use quay_state::{Digest, LockId};
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -14,34 +12,14 @@ use super::{
     swap_arguments::{Making, SwapCommand, Taking},
 };
 use crate::swaps::{
-    Deal, Direction, Maker, MakerClient, Notes, Prices, Progress, Stage, Swapper, UNLOCK_BLOCKS,
+    Deal, Direction, Maker, MakerClient, Order, Prices, Progress, ROUNDS_A_SEARCH, Stage, Swapper,
+    Taken, TooDear, UNLOCK_BLOCKS, notes_folder,
 };
-
-/// The pause between rounds is between these, by how quick the bridge's blocks are.
-const ROUND_INTERVAL_MIN: Duration = Duration::from_millis(200);
-const ROUND_INTERVAL_MAX: Duration = Duration::from_secs(2);
-/// How many rounds pass before a search that has failed is made again.
-const ROUNDS_A_SEARCH: u32 = 60;
-/// A maker's funding costs about half of this at the normal rate.
-const FEE_ALLOWANCE: Amount = Amount::from_sat(10_000);
-
-/// How far a command that has yet to print its result has got. The same command goes on from there.
-#[derive(Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Begun {
-    /// It may have made a lock in this slot.
-    Slot(u64),
-    /// It may have agreed to fund this lock, with this coin.
-    Lock(LockId, OutPoint),
-}
 
 /// What a command needs once it has let go of the wallet's file, which others may use for the hours
 /// that a swap takes.
 struct Run {
     swapper: Swapper,
-    notes: Notes,
-    account: quay_state::AccountId,
-    asks_first: bool,
     interval: Duration,
     shown: BTreeMap<LockId, String>,
 }
@@ -56,39 +34,69 @@ pub(super) async fn run(
     if matches!(command, SwapCommand::In(_) | SwapCommand::Out { .. }) {
         ensure!(waits, "a swap takes no --no-wait, since this wallet must answer for its coins");
     }
-    let mut folder = session.path.clone().into_os_string();
-    folder.push(".swaps");
-    let network = session.bridge.quay.network();
-    let folder = PathBuf::from(folder).join(network.id.to_string());
-    let interval =
-        Duration::from_millis(network.turn_ms / 6).clamp(ROUND_INTERVAL_MIN, ROUND_INTERVAL_MAX);
+    let folder = notes_folder(&session.path, &session.bridge);
     let mut swapper = Swapper::open(session.bridge.clone(), session.keys.clone(), &folder)?;
     swapper.reserved = session.reserved_coins();
-    let (notes, account, asks_first) =
-        (Notes::open(&folder)?, session.signer.id(), session.asks_first);
+    let (asks_first, interval) = (session.asks_first, swapper.round_interval());
     session.save()?;
     drop(session);
-    let mut run = Run { swapper, notes, account, asks_first, interval, shown: BTreeMap::new() };
+    let mut run = Run { swapper, interval, shown: BTreeMap::new() };
     let (taking, confirmations) = match command {
         SwapCommand::Make(making) => return run.make(making, as_json).await,
         SwapCommand::Finish => return run.finish(waits).await.map(|report| report.print(as_json)),
         SwapCommand::In(taking) => (taking, None),
         SwapCommand::Out { taking, confirmations } => (taking, Some(confirmations)),
     };
-    let order = Digest::of("wallet/swap-order", &(confirmations.is_some(), taking.amount, again));
-    let order = format!("order-{order}");
-    let lock = match confirmations {
-        Some(confirmations) => run.begin_out(&order, &taking, confirmations).await?,
-        None => run.begin_in(&order, &taking).await?,
-    };
+    let name = Digest::of("wallet/swap-order", &(confirmations.is_some(), taking.amount, again));
+    let Taking { amount, maker, max_fee } = taking;
+    let order = Order { amount, fee_max: max_fee, confirmations };
+    let agree = |deal: &Deal| agree(deal, order.direction(), asks_first);
+    let taken = run.swapper.take(name, (&MakerClient::new(&maker), order), &agree).await;
+    let Taken { lock, is_resumed, refusal } =
+        taken.map_err(|error| match error.is::<TooDear>() {
+            true => anyhow!("{error}; raise --max-fee"),
+            false => error,
+        })?;
+    if is_resumed {
+        eprintln!(
+            "An earlier run of this command began this swap, so no other is made. To swap another time, add --again."
+        );
+    }
+    if let Some(error) = refusal {
+        eprintln!("The maker may not pay: {error:#}. If it doesn't, the lock returns by itself.");
+    }
     let progress = run.follow(lock).await?;
     let is_swapped = progress.state == Some(Stage::Swapped);
     if is_swapped {
         report(&progress).print(as_json);
     }
-    run.notes.remove(&order);
+    run.swapper.forget_order(name);
     ensure!(is_swapped, "{}", report(&progress).text);
     Ok(())
+}
+
+/// Shows the price, and fails unless the user agrees.
+fn agree(deal: &Deal, direction: Direction, asks_first: bool) -> anyhow::Result<()> {
+    let Deal { quay_amount, keelchain_amount, confirmations, .. } = *deal;
+    let (on_quay, on_keelchain) = (coins(quay_amount), coins(keelchain_amount));
+    let (words, fee) = match direction {
+        Direction::Out => (
+            format!("Pay {on_quay} on Quay for {on_keelchain} on Keelchain."),
+            quay_amount.checked_sub(keelchain_amount),
+        ),
+        Direction::In => (
+            format!(
+                "Pay {on_keelchain} on Keelchain for {on_quay} on Quay, at confirmation {confirmations}."
+            ),
+            keelchain_amount.checked_sub(quay_amount),
+        ),
+    };
+    eprintln!(
+        "{words} The maker keeps {}, and Keelchain's fee comes on top.",
+        coins(fee.unwrap_or_default())
+    );
+    eprintln!("If this is stopped, run it again or `ferry wallet swap finish` within 5 hours.");
+    if asks_first { asking::confirm() } else { Ok(()) }
 }
 
 fn report(progress: &Progress) -> Report {
@@ -121,110 +129,6 @@ fn report(progress: &Progress) -> Report {
 }
 
 impl Run {
-    /// Fails unless the price is within the limit, and the user agrees.
-    fn agree(&self, taking: &Taking, receives: Amount, words: &str) -> anyhow::Result<()> {
-        let fee = taking.amount.checked_sub(receives).unwrap_or_default();
-        let most = taking.max_fee.unwrap_or(taking.amount / 100 + FEE_ALLOWANCE);
-        ensure!(fee <= most, "nothing was sent: the maker asks {}; raise --max-fee", coins(fee));
-        eprintln!("{words} The maker keeps {}, and Keelchain's fee comes on top.", coins(fee));
-        eprintln!("If this is stopped, run it again or `ferry wallet swap finish` within 5 hours.");
-        if self.asks_first { asking::confirm() } else { Ok(()) }
-    }
-
-    async fn begin_out(
-        &mut self,
-        order: &str,
-        taking: &Taking,
-        confirmations: u32,
-    ) -> anyhow::Result<LockId> {
-        let maker = MakerClient::new(&taking.maker);
-        self.swapper.bridge().quay.refresh().await.context("can't reach Quay")?;
-        let slot = self.swapper.find_locks().await?;
-        let lock = match self.notes.read(order)? {
-            Some(Begun::Slot(earlier)) if earlier < slot => {
-                self.swapper.locks_in_slots(earlier, 1).await?[0]
-            }
-            _ => None,
-        };
-        // Another command may have filled that slot, and a lock that has returned since is over.
-        let rows = self.swapper.bridge().read_locks(lock.as_slice()).await?;
-        let is_own = rows.iter().flatten().any(|row| row.terms.amount == taking.amount);
-        let lock = match lock.filter(|lock| is_own && self.swapper.has(*lock)) {
-            Some(lock) => resumed(lock),
-            None => {
-                let quote = maker.quote(Direction::Out, taking.amount).await?;
-                let (quay_amount, keelchain_amount) = (taking.amount, quote.receives);
-                let words = format!(
-                    "Pay {} on Quay for {} on Keelchain.",
-                    coins(quay_amount),
-                    coins(keelchain_amount)
-                );
-                self.agree(taking, keelchain_amount, &words)?;
-                let (account, refund_key, coin) =
-                    (quote.account, quote.key, quote.coin.context("the maker names no coin")?);
-                self.notes.save(order, &Begun::Slot(slot))?;
-                self.swapper
-                    .lock(Deal {
-                        quay_amount,
-                        keelchain_amount,
-                        confirmations,
-                        account,
-                        refund_key,
-                        coin,
-                    })
-                    .await?
-            }
-        };
-        if let Err(error) = maker.fund(lock).await {
-            eprintln!(
-                "The maker may not pay: {error:#}. If it doesn't, the lock returns by itself."
-            );
-        }
-        Ok(lock)
-    }
-
-    async fn begin_in(&mut self, order: &str, taking: &Taking) -> anyhow::Result<LockId> {
-        if let Some(Begun::Lock(lock, coin)) = self.notes.read(order)? {
-            if !self.swapper.has_with(lock, coin) {
-                self.search().await;
-            }
-            if self.swapper.has_with(lock, coin) {
-                return Ok(resumed(lock));
-            }
-        }
-        let (maker, free) = (MakerClient::new(&taking.maker), self.swapper.free_coins().await?);
-        let held: Amount = free.iter().map(|coin| coin.value).sum();
-        ensure!(held > taking.amount, crate::Error::TooFewCoins { held, needed: taking.amount });
-        let quote = maker.quote(Direction::In, taking.amount).await?;
-        let (quay_amount, keelchain_amount, confirmations) =
-            (quote.receives, taking.amount, quote.confirmations);
-        let words = format!(
-            "Pay {} on Keelchain for {} on Quay, at confirmation {confirmations}.",
-            coins(keelchain_amount),
-            coins(quay_amount)
-        );
-        self.agree(taking, quay_amount, &words)?;
-        let (account, refund_key, coin) = (self.account, self.swapper.key(), free[0].outpoint);
-        let lock = maker
-            .lock(&Deal { quay_amount, keelchain_amount, confirmations, account, refund_key, coin })
-            .await?;
-        self.notes.save(order, &Begun::Lock(lock, coin))?;
-        let check = |made: &Deal| {
-            let is_as_agreed =
-                (made.quay_amount, made.keelchain_amount, made.confirmations, made.coin)
-                    == (quay_amount, keelchain_amount, confirmations, coin);
-            ensure!(is_as_agreed, "the maker's lock is not what it quoted");
-            Ok(())
-        };
-        self.swapper.accept(lock, &check).await.context("nothing was sent")?;
-        // The coin was free, so no earlier swap has it.
-        ensure!(
-            self.swapper.has_with(lock, coin),
-            "nothing was sent: the maker named an earlier swap"
-        );
-        Ok(lock)
-    }
-
     /// Says whether it has searched everywhere.
     async fn search(&mut self) -> bool {
         warn(self.swapper.recover().await)
@@ -303,13 +207,6 @@ impl Run {
 fn warn(failures: Vec<anyhow::Error>) -> bool {
     failures.iter().for_each(|failure| eprintln!("Some swaps may be missing: {failure:#}"));
     failures.is_empty()
-}
-
-fn resumed(lock: LockId) -> LockId {
-    eprintln!(
-        "An earlier run of this command began this swap, so no other is made. To swap another time, add --again."
-    );
-    lock
 }
 
 /// Shows what has changed.

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// What a claimer and a funder have agreed.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Deal {
     /// What the claimer pays on Quay.
     pub quay_amount: Amount,

@@ -2,7 +2,7 @@
 
 use bitcoin::Txid;
 use quay_state::{Lock, LockState, Secret};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tx_graph::Coin;
 
 use super::{
@@ -15,7 +15,7 @@ use super::{
 const ROW_KEPT_BLOCKS: u32 = 14 * 144;
 
 /// How far a swap has got, for either side. The last five are endings.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
     /// Quay holds the lock, and Keelchain has no funding in a block.
@@ -266,15 +266,17 @@ impl Swap {
 
 #[cfg(test)]
 mod tests {
-    use bitcoin::{Amount, OutPoint, TapNodeHash, hashes::Hash};
+    use bitcoin::{
+        Amount, OutPoint, TapNodeHash,
+        hashes::{Hash, sha256},
+    };
     use quay_state::RequestId;
 
     use super::*;
 
-    #[test]
-    fn a_node_that_is_too_far_behind_to_have_the_lock_ends_no_swap() {
+    fn swap(side: Side) -> Swap {
         let key = "79be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798";
-        let swap = |side| Swap {
+        Swap {
             lock: RequestId([1; 32]),
             amount: Amount::ONE_BTC,
             refund_height: 1_000,
@@ -285,7 +287,60 @@ mod tests {
             claimers_marker: Default::default(),
             refund_key: key.parse().unwrap(),
             side,
-        };
+        }
+    }
+
+    /// A change to the decisions must be made in `clients/typescript/src/swaps/deciding.ts` too.
+    #[test]
+    fn each_side_decides_as_the_typescript_client_does() {
+        use LockSight::{Forgotten, Live, Returned, Unknown, Unlocked};
+        const CASES: &str =
+            include_str!("../../../../../clients/typescript/test/swap-decisions.json");
+        #[derive(Deserialize)]
+        struct Cases {
+            tips: Vec<u32>,
+            depths: Vec<u32>,
+            sha256: sha256::Hash,
+        }
+        let Cases { tips, depths, sha256 } = serde_json::from_str(CASES).unwrap();
+        let secrets = [None, Some(Secret([2; 32]))];
+        let sides = [false, true].into_iter().flat_map(|flag| {
+            let [one, other] = secrets.map(|secret| Side::Funder { has_agreed: flag, secret });
+            [Side::Claimer { has_shown: flag }, one, other]
+        });
+        let seen = depths.iter().map(|depth| Seen { txid: Txid::all_zeros(), depth: *depth });
+        let spends = seen.clone().flat_map(|by| secrets.map(|secret| Some((by, secret))));
+        let output = Coin { outpoint: OutPoint::null(), value: Amount::ONE_BTC };
+        let mut fundings = vec![Funding::None];
+        for by in seen {
+            let spends = [None].into_iter().chain(spends.clone());
+            fundings.push(Funding::Displaced(by));
+            fundings.extend(spends.map(|spend| Funding::Made { by, output, spend }));
+        }
+        let locks = [Unknown, Live, Unlocked, Returned, Forgotten];
+        let mut decisions = String::new();
+        for swap in sides.map(swap) {
+            for (tip, lock) in tips.iter().flat_map(|tip| locks.map(|lock| (*tip, lock))) {
+                for &funding in &fundings {
+                    let Decision { stage, is_final, send, unlocks } =
+                        swap.decide(Sight { tip, lock, funding }, 6);
+                    let send = match send {
+                        None => "null",
+                        Some(Send::Funding) => "funding",
+                        Some(Send::Cancellation) => "cancellation",
+                        Some(Send::Claim(_)) => "claim",
+                        Some(Send::Refund(_)) => "refund",
+                    };
+                    decisions +=
+                        &format!("{} {is_final} {send} {unlocks}\n", serde_json::json!(stage));
+                }
+            }
+        }
+        assert_eq!(sha256::Hash::hash(decisions.as_bytes()), sha256);
+    }
+
+    #[test]
+    fn a_node_that_is_too_far_behind_to_have_the_lock_ends_no_swap() {
         let secret = Some(Secret([2; 32]));
         let output = Coin { outpoint: OutPoint::null(), value: Amount::ONE_BTC };
         let deep = Seen { txid: Txid::all_zeros(), depth: 6 };

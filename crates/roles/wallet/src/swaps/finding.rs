@@ -75,7 +75,7 @@ impl Swapper {
     }
 
     /// Those of which Keelchain has a funding, in a block or the mempool.
-    async fn find_fundings(&mut self) -> anyhow::Result<()> {
+    pub(super) async fn find_fundings(&mut self) -> anyhow::Result<()> {
         let (keelchain, key) = (self.bridge.keelchain.clone(), self.key());
         let (markers, mempool_look) = markers(&keelchain, key).await?;
         for marker in markers {

@@ -12,6 +12,7 @@ use bitcoin::{Amount, OutPoint};
 use params::fee_at;
 use quay_state::LockId;
 use tokio::sync::Mutex;
+use tower_http::cors::CorsLayer;
 
 use super::{
     Deal, Direction, Progress, Quote, SWAP_MIN, Stage, Swapper,
@@ -75,7 +76,7 @@ impl Maker {
         Self { desk, calls: Arc::new(tokio::sync::Semaphore::new(CALLS_MAX)) }
     }
 
-    /// Its three calls.
+    /// Its three calls. They take no credentials, so any page may make them.
     pub fn routes(&self) -> Router {
         let quote = async |State(maker): State<Self>, Json(asking): Json<Asking>| {
             maker.in_turn(|mut desk| async move { desk.quote(asking).await }).await
@@ -87,7 +88,10 @@ impl Maker {
             maker.in_turn(|mut desk| async move { desk.fund(locked).await }).await
         };
         let routes = Router::new().route("/v1/quotes", post(quote)).route("/v1/locks", post(lock));
-        routes.route("/v1/fundings", post(fund)).with_state(self.clone())
+        routes
+            .route("/v1/fundings", post(fund))
+            .layer(CorsLayer::permissive())
+            .with_state(self.clone())
     }
 
     async fn in_turn<T, F: Future<Output = anyhow::Result<T>>>(

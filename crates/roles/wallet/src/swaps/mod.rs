@@ -15,16 +15,18 @@ mod notes;
 mod quotes;
 mod swap;
 mod swapper;
+mod taking;
 mod terms;
 
 pub use beginning::Deal;
 pub use deciding::Stage;
 pub use maker::{Maker, Prices};
+pub use notes::{Notes, notes_folder};
 pub use quotes::{MakerClient, Quote};
 pub use swap::Direction;
-pub use swapper::{Progress, Swapper};
+pub use swapper::{Progress, ROUNDS_A_SEARCH, Swapper};
+pub use taking::{Order, Taken, TooDear};
 pub use terms::{
-    CLAIM_BLOCKS, COMEBACK_BLOCKS, CONFIRMATIONS_MAX, FUNDING_BLOCKS, SWAP_MIN, UNLOCK_BLOCKS,
+    CLAIM_BLOCKS, COMEBACK_BLOCKS, CONFIRMATIONS, CONFIRMATIONS_MAX, FUNDING_BLOCKS, SWAP_MIN,
+    UNLOCK_BLOCKS,
 };
-
-pub(crate) use notes::Notes;

@@ -13,9 +13,18 @@ use anyhow::Context;
 use serde::{Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
 
-pub(crate) struct Notes(PathBuf);
+use crate::Bridge;
+
+/// Where the wallet in this file keeps its notes of swaps on this bridge.
+pub fn notes_folder(wallet: &Path, bridge: &Bridge) -> PathBuf {
+    wallet.with_added_extension("swaps").join(bridge.quay.network().id.to_string())
+}
+
+/// A folder of notes, each a JSON file with a name.
+pub struct Notes(PathBuf);
 
 impl Notes {
+    /// Makes the folder if there is none.
     pub fn open(folder: &Path) -> anyhow::Result<Self> {
         fs::create_dir_all(folder).with_context(|| format!("can't make {}", folder.display()))?;
         Ok(Self(folder.into()))
@@ -37,6 +46,7 @@ impl Notes {
         write().with_context(|| format!("can't write in {}", self.0.display()))
     }
 
+    /// None if there is no such note.
     pub fn read<T: DeserializeOwned>(&self, name: &str) -> anyhow::Result<Option<T>> {
         let path = self.path_of(name);
         let note = match fs::read(&path) {
@@ -48,6 +58,7 @@ impl Notes {
         note.with_context(|| format!("can't read {}; move it away", path.display()))
     }
 
+    /// One that stays, by a failure, does no harm.
     pub fn remove(&self, name: &str) {
         _ = fs::remove_file(self.path_of(name));
     }

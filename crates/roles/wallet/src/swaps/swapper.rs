@@ -19,6 +19,10 @@ use super::{
 };
 use crate::{Bridge, Keys};
 
+/// How many rounds should pass before a search that has failed is made again.
+pub const ROUNDS_A_SEARCH: u32 = 60;
+const ROUND_INTERVAL_MIN: Duration = Duration::from_millis(200);
+const ROUND_INTERVAL_MAX: Duration = Duration::from_secs(2);
 const NOTE_PREFIX: &str = "swap-";
 const REFRESH_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -49,7 +53,7 @@ pub struct Swapper {
     pub(super) next_slot: u64,
     /// Coins that the wallet's other payments have claimed.
     pub reserved: BTreeSet<OutPoint>,
-    notes: Notes,
+    pub(super) notes: Notes,
     has_floor: bool,
 }
 
@@ -80,6 +84,12 @@ impl Swapper {
     /// Its client of both ledgers.
     pub fn bridge(&self) -> &Bridge {
         &self.bridge
+    }
+
+    /// The pause between rounds, by how quick the bridge's blocks are.
+    pub fn round_interval(&self) -> Duration {
+        let turn = Duration::from_millis(self.bridge.quay.network().turn_ms);
+        (turn / 6).clamp(ROUND_INTERVAL_MIN, ROUND_INTERVAL_MAX)
     }
 
     /// Whether it has the swap with this lock.

@@ -19,6 +19,8 @@ pub const CLAIM_BLOCKS: u32 = 36;
 /// From the refund's height until the lock's timeout. A claim stays valid until the refund is mined,
 /// so the funder must have either its coins or the secret by the end of these.
 pub const UNLOCK_BLOCKS: u32 = 144;
+/// The usual depth. It survives a reorg of three blocks.
+pub const CONFIRMATIONS: u32 = 4;
 /// The deepest that a claimer may want the funding to be.
 pub const CONFIRMATIONS_MAX: u32 = 12;
 /// The least for either half. A claim can still pay 30 times the normal rate from half of it.
