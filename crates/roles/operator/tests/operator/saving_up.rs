@@ -38,7 +38,7 @@ fn credit_waits_for_a_larger_lot_while_withdrawals_trickle_in() {
 #[test]
 fn small_lots_are_claimed_once_the_trickle_ends() {
     let mut crew = alone_with(coins(2_000));
-    trickle(&mut crew, 12, coins(1) / 4);
+    trickle(&mut crew, 12, coins(1));
     assert_eq!(claims(&crew), 0);
     crew.run(20);
     assert!(claims(&crew) > 0);
