@@ -183,6 +183,10 @@ Two runs on seed 9103, with pipelined views, light operators and BBR, and the po
 
 The loss of power is no longer what stops Quay: the bare quorum confirmed about eight blocks a second for the next 14 s. Then, with hosts at up to 7.8 of their 8 cores, [honest leaders lost their turns](../bugs/RS1-honest-leaders-lose-turns.md).
 
+### With the turn watch
+
+The question: with [the turn watch](../turn-watch.md), does a bare quorum that is short of CPU keep its leaders, and does Quay then refuse nothing? The simulator has no load of withdrawals and no real loss of power, and one machine can't hold the load. So it takes the same nine.
+
 ## A sequencer on each of twelve machines
 
 **The question that one machine can't answer:** how many transfers a second does Quay confirm when each sequencer has 8 cores? Twelve sequencers at 140,000 a second would need over 60 cores.

@@ -94,9 +94,9 @@ impl<R: Runtime> Observer<R> {
         self.pacer.answered(peer, took);
         self.pacer.measured(round_trip);
         self.pace.set_stretch(self.pacer.stretch(), now);
-        if self.pacer.has_lost_its_leader(now) {
-            self.pace.set_hurried(true);
-        }
+        self.show_vanished(now);
+        let view = View::new(self.status.borrow().view);
+        self.check_leaders_echoes(view, now);
     }
 
     /// A block that is not confirmed yet needs a child, so no leader may rest on one. A node that won't
@@ -110,6 +110,13 @@ impl<R: Runtime> Observer<R> {
         } else {
             self.rest.ask_to_wake();
         }
+    }
+
+    fn show_vanished(&self, now: SystemTime) {
+        let vanished = self.pacer.vanished(now);
+        self.status.send_if_modified(|status| {
+            std::mem::replace(&mut status.vanished, vanished) != status.vanished
+        });
     }
 
     fn show_rest(&self, now: SystemTime) {
@@ -126,6 +133,7 @@ impl<R: Runtime> Observer<R> {
         let (linked, now) = (self.linked_seats(), self.context.current());
         self.fetch_pace.set_stretch(self.pacer.fetch_stretch(&linked, now), now);
         self.show_rest(now);
+        self.show_vanished(now);
         self.pacer.is_calm(now)
     }
 
@@ -136,6 +144,13 @@ impl<R: Runtime> Observer<R> {
     fn check_link_to_leader(&mut self) {
         let linked = self.linked_seats();
         if self.pacer.linked_to(&linked) {
+            self.pace.set_hurried(true);
+        }
+    }
+
+    fn check_leaders_echoes(&mut self, view: View, now: SystemTime) {
+        let has_block = self.pace.has_block(Round::new(Epoch::new(self.committee.epoch()), view));
+        if self.pacer.has_lost_its_leader(has_block, now) {
             self.pace.set_hurried(true);
         }
     }
@@ -209,6 +224,10 @@ impl<R: Runtime> Observer<R> {
         self.pace.begin_view(now);
         self.pace.set_hurried(is_lost || self.pace.has_given_up(turn));
         self.check_link_to_leader();
+        // Within a turn, the block that ended the last view shows that its leader was just there.
+        if !by_block {
+            self.check_leaders_echoes(view, now);
+        }
         self.pace.set_stretch(self.pacer.stretch(), now);
         self.status.send_modify(|status| {
             (status.view, status.leader, status.turn) = (view.get(), Some(leader), turn);

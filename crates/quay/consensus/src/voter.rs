@@ -19,6 +19,7 @@ use commonware_utils::NonZeroDuration;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::avoiding::Avoiding;
 use crate::certificate_gossip::Gossiping;
 use crate::closing::{Closing, ParentFirst};
 use crate::epoch_context::EpochContext;
@@ -76,6 +77,8 @@ impl Voter {
         blocker: impl Blocker<PublicKey = PublicKey>,
     ) -> Result<(), StartError> {
         let [votes, (to_peers, from_peers), repair, rejoin, echoes] = channels;
+        let (epochs, status) = (self.epochs.clone(), self.status.subscribe());
+        let repair = (Avoiding { sender: repair.0, epochs, status }, repair.1);
         let standing = RejoinStanding::genesis(self.timing.reach());
         let unsaved_vote = UnsavedVote::default();
         let (epoch, memory) = (self.member.committee.epoch(), self.memory.clone());

@@ -92,6 +92,37 @@ fn a_region_that_vanishes_with_three_leaders_in_a_row_costs_less_than_two_timeou
     });
 }
 
+/// A machine that loses its power leaves each peer with another part of what it had sent. So a voter may
+/// have the leader's vote and not its block, or a proposal and not the requests that it names.
+#[test]
+fn one_whose_last_messages_reach_only_some_costs_less_than_a_views_timeout() {
+    simulate(12, LONG_TURN_MS, async |mut quay| {
+        quay.network.wires.lock().delay = Duration::from_millis(40);
+        quay.launch().await;
+        let mut stalls = Vec::new();
+        for unlucky in [1, 2, 3, 1, 5] {
+            let seats = Vec::from_iter((0..12).map(|later| (quay.leader() + later) % 12));
+            let (lost, rest) = seats.split_at(3);
+            // It is the leader's last messages that they miss, or else the requests of its neighbour's.
+            let sender = lost[stalls.len() % 2];
+            quay.traffic.lock().only_door = Some(lost[1]);
+            quay.pass_ms(500).await;
+            quay.cut(&[sender], &rest[rest.len() - unlucky..]);
+            quay.pass_ms(150).await;
+            let since = quay.now();
+            quay.partition(lost, rest);
+            quay.traffic.lock().only_door = Some(rest[0]);
+            quay.pass_ms(4_000).await;
+            stalls.push(quay.record.longest_stall(since, quay.now()));
+            quay.heal();
+            quay.pass_ms(2_000).await;
+        }
+        println!("stalled for {stalls:?}");
+        assert!(stalls.iter().all(|stall| *stall < Duration::from_secs(2)), "{stalls:?}");
+        quay.settle(&[]).await;
+    });
+}
+
 /// Votes to skip one leader's turns, as a node does that alone remembers its strikes.
 struct PassingOver(Arc<dyn Application>, Seat);
 

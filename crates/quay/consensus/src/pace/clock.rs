@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use commonware_consensus::types::Round;
 use commonware_runtime::Clock;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -23,6 +24,8 @@ struct Setting {
     is_hurried: bool,
     /// The last turn that the application gave up.
     given_up: Option<Turn>,
+    /// The furthest view whose block this node has begun to judge.
+    held: Round,
 }
 
 impl Setting {
@@ -44,6 +47,7 @@ impl EnginePace {
             view_began: now,
             is_hurried: false,
             given_up: None,
+            held: Round::zero(),
         };
         Self(Arc::new((Mutex::new(setting), Notify::new())))
     }
@@ -108,6 +112,17 @@ impl EnginePace {
 
     pub fn has_given_up(&self, turn: Turn) -> bool {
         self.0.0.lock().given_up == Some(turn)
+    }
+
+    /// Notes that the block of `round` is here, whole.
+    pub fn note_block(&self, round: Round) {
+        let held = &mut self.0.0.lock().held;
+        *held = round.max(*held);
+    }
+
+    /// Whether the block of `round` or of a later one is.
+    pub fn has_block(&self, round: Round) -> bool {
+        self.0.0.lock().held >= round
     }
 
     /// Waits until the engine's time is `deadline`, or less if this is the view's timer.

@@ -240,6 +240,13 @@ impl Pacer {
         peer != self.me && self.stretch() == 1 && self.is_late(peer, now)
     }
 
+    /// The peers that have vanished, or none if a quorum can't do without them.
+    pub fn vanished(&self, now: SystemTime) -> Vec<Seat> {
+        let seats = (0..self.strikes.len() as u16).map(Seat);
+        let vanished = Vec::from_iter(seats.filter(|seat| self.has_vanished(*seat, now)));
+        if vanished.len() <= self.spare { vanished } else { Vec::new() }
+    }
+
     fn is_late(&self, peer: Seat, now: SystemTime) -> bool {
         let (since, usual) =
             (self.unanswered_since[usize::from(peer.0)], self.round_trips[usize::from(peer.0)]);
@@ -269,10 +276,11 @@ impl Pacer {
         self.crowded.map_or(needed.clamp(self.stretch(), CROWDED_STRETCH), |_| CROWDED_STRETCH)
     }
 
-    /// Returns whether to give the view up now, because its leader has vanished without proposing.
-    pub fn has_lost_its_leader(&mut self, now: SystemTime) -> bool {
+    /// Returns whether to give the view up now, because its leader has vanished before this node had its
+    /// block. Its vote alone is no use: the requests that a proposal names may have vanished with it.
+    pub fn has_lost_its_leader(&mut self, has_block: bool, now: SystemTime) -> bool {
         let Some(LeaderTurn { leader, .. }) = self.turn else { return false };
-        if self.has_endorsed(leader, self.view) {
+        if has_block && self.has_endorsed(leader, self.view) {
             return false;
         }
         let seats = (0..self.strikes.len() as u16).map(Seat);
@@ -297,8 +305,8 @@ impl Pacer {
     }
 
     /// Returns whether to give the view up now: a quorum has voted, too few of them for its block, and
-    /// the rest have had a leader's timeout since. While some sequencers are away, a single one that
-    /// passes over a leader causes that.
+    /// the rest have had a leader's timeout since, or [no quorum is left](Self::is_hopeless). While some
+    /// sequencers are away, a single one that passes over a leader causes that.
     ///
     /// Cheats can cause it too, with slow voters. Such turns count as failed, so the timeouts grow,
     /// and at their longest the rule is off.
@@ -310,10 +318,21 @@ impl Pacer {
             BTreeSet::from_iter(seats.filter(|seat| self.skips.get(seat) == Some(&self.view)));
         let quorum = self.strikes.len() - self.spare;
         let is_split = endorsers.len() < quorum && endorsers.union(&skippers).count() >= quorum;
-        is_split
-            && !skippers.contains(&self.me)
+        !skippers.contains(&self.me)
             && self.stretch() < STRETCH_MAX
-            && now >= *self.split_since.get_or_insert(now) + self.leader_timeout()
+            && (self.is_hopeless(now)
+                || (is_split
+                    && now >= *self.split_since.get_or_insert(now) + self.leader_timeout()))
+    }
+
+    /// Whether too many have vanished or skipped for the rest to confirm a block in this turn. A skip covers
+    /// the rest of its turn, and its voter may be a few views behind.
+    fn is_hopeless(&self, now: SystemTime) -> bool {
+        let first = self.view.term_start(self.timing.views_a_turn());
+        let recent = first.max(self.view.saturating_sub(Timing::LOOKAHEAD))..=self.view;
+        let skips = self.skips.iter().filter(|(_, view)| recent.contains(view));
+        let lost = BTreeSet::from_iter(skips.map(|(seat, _)| *seat).chain(self.vanished(now)));
+        lost.len() > self.spare && !self.owes_block
     }
 
     /// A vote for a later block of the same turn comes only after one for the block of `view`.

@@ -258,6 +258,7 @@ impl<E: Clock> commonware_consensus::Application<E> for Turns {
     ) -> bool {
         let (view, now) = (context.round.view(), runtime.current());
         self.clock.lock().last_block = now;
+        self.pace.note_block(context.round);
         if self.clock.lock().is_overdue(view, now, self.pace.stretch()) {
             return false;
         }

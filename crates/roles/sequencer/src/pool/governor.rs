@@ -192,7 +192,10 @@ impl Governor {
             match self.budget {
                 Some(own) => self.review(ended, sample.at, (own, agreed)),
                 None if self.is_overload(ended, sample) => {
-                    self.cut_to(self.first_budget(sample), sample.at)
+                    let (budget, Sample { waiting, oldest_wait, .. }) =
+                        (self.first_budget(sample), sample);
+                    tracing::info!(waiting, ?oldest_wait, budget = budget.0, "shedding load");
+                    self.cut_to(budget, sample.at)
                 }
                 None => {}
             }
