@@ -13,13 +13,13 @@ component | open | in all
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
 [Operator](#operator) | 23 | 153
 [Replica](#replica) | 0 | 1
-[Rules](#rules) | 9 | 87
+[Rules](#rules) | 9 | 88
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
 [Signing](#signing) | 3 | 13
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 20
 [TypeScript client](#typescript-client) | 0 | 60
-[Wallet](#wallet) | 2 | 83
+[Wallet](#wallet) | 0 | 83
 [Wallet service](#wallet-service) | 0 | 71
 [Watcher](#watcher) | 2 | 5
 [Web app](#web-app) | 0 | 27
@@ -470,6 +470,7 @@ component | open | in all
 - [LD1](LD1-advanced-and-minted-again.md): Advanced and minted again
 - [LD5](LD5-one-large-withdrawal-shuts-out-the-rest.md): One withdrawal that no operator can afford has Quay refuse all others
 - [MX1](MX1-retired-seats-block-the-deposit-keys.md): After an admission that needed retirements, the deposit keys are never made again
+- [MX2](MX2-no-checkpoint-on-an-idle-bridge.md): Sequencers that lose their disks in turn on an idle bridge keep no attested checkpoint, so a light operator may never be repaid
 - [N102](N102-fast-clock-puts-off-timeouts.md): Once Quay's time is ahead of Keelchain's, no withdrawal can be reclaimed
 - [N1100](N1100-coinbase-deposit-is-never-seen.md): A deposit that a coinbase pays is never seen
 - [N1200](N1200-a-reclaim-during-a-deep-reorg.md): A reclaim during a deep reorg can return a withdrawal that is then paid
@@ -777,19 +778,16 @@ component | open | in all
 
 ## Wallet
 
-**Open**
-
-- [JL2](JL2-a-restored-claimer-forgets-its-secret-is-out.md): A claimer that has only its words can't tell that its secret is out
-- [JL5](JL5-a-strangers-lock-never-ends.md): A stranger's lock can keep `swap finish` running, or fill a maker
-
 **Fixed**
 
 - [GB2](GB2-old-id-without-its-zeros.md): An id that b1c5baa3 paid as `007` is paid again as `7`
 - [GC3](GC3-a-damaged-network-file-changes-the-prefix.md): A damaged network file silently gives a devnet's account a real network's prefix
 - [H9](H9-false-announcements.md): Burning 10 coins on false announcements ends deposits for wallets behind a relay
 - [JL1](JL1-an-old-state-ends-a-swap.md): A node that shows a past with no lock can make a swap's side give up
+- [JL2](JL2-a-restored-claimer-forgets-its-secret-is-out.md): A claimer that has only its words can't tell that its secret is out
 - [JL3](JL3-a-failed-look-at-the-mempool-hides-a-funding.md): A failed look at the mempool hides a restored funder's swap
 - [JL4](JL4-a-maker-can-pass-off-an-old-swap.md): A maker can pass off an earlier swap as a new one
+- [JL5](JL5-a-strangers-lock-never-ends.md): A stranger's lock can keep `swap finish` running, or fill a maker
 - [K12](K12-escape-needs-a-bump.md): Above 40 times normal fees no Escape started, since no command bumped its transactions
 - [K41](K41-dropped-deposit.md): A deposit made with `--no-wait` or on the web is not sent again if Keelchain drops it
 - [N111](N111-reclaim-stops-looking.md): `ferry wallet reclaim` misses a withdrawal behind 10,000 newer ones

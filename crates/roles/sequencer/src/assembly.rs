@@ -115,12 +115,15 @@ impl<E: Runtime> Sequencer<E> {
         let stream = StreamId(context.next_u32());
         let streams = Streams::new(member.seat, (sequencers, quorum), stream);
         let streaming = Streaming::new(intake.clone(), chain.clone(), streams);
+        let clock = context.child("block_time");
+        let block_time = BlockTime::new(cheats, move || clock.current());
         let (own_proposals, executions) = (OwnProposals::default(), Executions::default());
         let mut duties = Duties { context: &context, running: Vec::new() };
 
         let [sending, receiving, checking, sweeping, watching] =
             [(); 5].map(|()| streaming.clone());
-        duties.spawn("sending", |context| sending.send(context, requests.0));
+        let time = block_time.clone();
+        duties.spawn("sending", |context| sending.send(context, requests.0, time));
         duties.spawn("receiving", |context| receiving.receive(context, requests.1));
         duties.spawn("checking", |context| checking.check(context));
         duties.spawn("sweeping", |context| tending::sweep(context, sweeping));
@@ -196,8 +199,6 @@ impl<E: Runtime> Sequencer<E> {
         });
 
         let duties = duties.running;
-        let clock = context.child("block_time");
-        let block_time = BlockTime::new(cheats, move || clock.current());
         Ok(Self {
             intake,
             chain,

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::{Transaction, Txid};
 use crew::probe;
-use operator::{
-    Briefing, Duty, Keys, Observation, Operator, Policy, Trust, TrustRecord, VetoShare, Vetoer,
-};
+use operator::{Duty, Keys, Observation, Operator, Policy, Trust, TrustRecord, VetoShare, Vetoer};
 use params::KeelHeight;
 use quay_state::{
     State,
@@ -228,8 +226,7 @@ impl OperatorRole {
                 state.graphs.get(&id)?.clone(),
             ))
         };
-        let checked = self.trust.vetoers_state().clone();
-        let briefing = Briefing { checked, ..self.operator.briefing(&observation) };
+        let briefing = self.operator.briefing(self.trust.vetoers_state(), observation.view);
         let vetoes = self.vetoer.review(observation.view, &briefing, mirror, observation.now_ms);
         self.operator.hear_vetoer(self.vetoer.findings());
         let questions =
@@ -237,6 +234,9 @@ impl OperatorRole {
         let mut duties = Vec::from_iter((!vetoes.is_empty()).then_some(Duty::Send(vetoes)));
         let mempool = questions.map(|it| stage.mempool_of(self.operator.keys().id, &it));
         duties.extend(self.operator.step(&observation, mempool.as_ref()));
+        if stage.reports_floats {
+            duties.extend(self.operator.report_float(&observation));
+        }
         // Cheats withhold their attestations.
         let request = self.trust.request(&self.operator, &observation);
         if let Some(request) = request.filter(|_| self.schemer.is_none()) {

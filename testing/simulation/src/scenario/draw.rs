@@ -108,6 +108,7 @@ impl Scenario {
             sequencers: pick(dice, &[4, 4, 4, 4, 4, 4, 5, 7]),
             adds_lanes: false,
             has_light_operators: false,
+            reports_floats: false,
             lanes: dice.usize(2..=5),
             lots: (0..dice.usize(4..=7)).map(|_| between(dice, lot_max / 5, lot_max)).collect(),
             spare_stake_outputs: pick(dice, &[3, 40, 40]),
@@ -125,7 +126,8 @@ impl Scenario {
             shifts: Vec::new(),
             lenders: Vec::new(),
             replacements: Vec::new(),
-            locks: 0,
+            // It takes no dice, and no seed that a test names has these remainders, so those replay as they did.
+            locks: if matches!(seed % 16, 2 | 5) { 12 } else { 0 },
             ticks_per_block: TICKS_PER_BLOCK,
             seed,
             settings,

@@ -10,6 +10,7 @@ mod faulty_nodes;
 mod hard_times;
 mod light;
 mod production;
+mod reporting;
 mod seat;
 mod storm;
 
@@ -76,6 +77,8 @@ pub struct Scenario {
     pub has_own_nodes: bool,
     /// Whether operators hold only the bridge's tables while the rota doesn't call on them.
     pub has_light_operators: bool,
+    /// Whether operators tell Quay what they can front. If none does, coins set no limit on deadlines.
+    pub reports_floats: bool,
     /// How far apart Keelchain's blocks are.
     pub ticks_per_block: u32,
     /// How long one sequencer leads.
@@ -95,7 +98,7 @@ pub struct Scenario {
     pub lenders: Vec<Amount>,
     /// What users ask to be paid.
     pub withdrawals: Vec<Withdrawal>,
-    /// How many locks users make, each beside a request that pays many. No seed draws any.
+    /// How many locks users make, each beside a request that pays many. One seed in eight draws some.
     pub locks: u32,
     /// Changes of the roster, each with the tick before which it doesn't begin.
     pub shifts: Vec<(u32, Shift)>,

@@ -28,7 +28,9 @@ fn a_slice_of_seeds_keeps_every_promise() {
             "quay: has a budget of work",
             "quay: learns of several blocks at once",
             "quay: plans a pooled Sweep",
+            "quay: returns a lock",
             "quay: slashes",
+            "quay: unlocks a lock",
             "reorg: double-spends a deposit",
             "reorg: learnt at a handoff",
             "reorg: revives a loser",
@@ -97,6 +99,15 @@ fn a_slice_of_seeds_keeps_every_promise_while_operators_are_light() {
             "trust: a light operator becomes full",
             "trust: starts from an attested block",
         ],
+    );
+}
+
+#[test]
+fn a_slice_of_seeds_keeps_every_promise_while_operators_report_their_coins() {
+    let scenarios = (0..60).map(Scenario::draw).chain((0..60).map(Scenario::draw_hard_times));
+    assert_reached(
+        &[run_all(scenarios.map(Scenario::with_float_reports))],
+        &["user: finds operators short of coins", "cheat: reports a false float"],
     );
 }
 

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// What a claimer and a funder have agreed.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Deal {
     /// What the claimer pays on Quay.
     pub quay_amount: Amount,
@@ -81,7 +81,7 @@ impl Swapper {
             coin,
             salt,
         };
-        let hash = secret_of(self.keys.keypair()?, salt).hash();
+        let hash = secret_of(self.keys.keypair()?, terms.binding()).hash();
         let timeout = Timeout::KeelchainHeight(KeelHeight(refund_height + UNLOCK_BLOCKS));
         let lock = LockTerms {
             to: deal.account,
@@ -96,7 +96,7 @@ impl Swapper {
             bail!("the lock {why}");
         }
         self.next_slot += 1;
-        self.keep(Swap::new(id, hash, &terms, Side::Claimer { salt, has_shown: false }))?;
+        self.keep(Swap::new(id, hash, &terms, Side::Claimer { has_shown: false }))?;
         Ok(id)
     }
 

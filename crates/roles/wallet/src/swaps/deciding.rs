@@ -2,12 +2,12 @@
 
 use bitcoin::Txid;
 use quay_state::{Lock, LockState, Secret};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tx_graph::Coin;
 
 use super::{
     swap::{Side, Swap},
-    terms::{CLAIM_BLOCKS, UNLOCK_BLOCKS},
+    terms::{CLAIM_BLOCKS, COMEBACK_BLOCKS, UNLOCK_BLOCKS},
 };
 
 /// Quay keeps a lock's row for 30 days after it has ended, so it has it until this long after the refund's
@@ -15,7 +15,7 @@ use super::{
 const ROW_KEPT_BLOCKS: u32 = 14 * 144;
 
 /// How far a swap has got, for either side. The last five are endings.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
     /// Quay holds the lock, and Keelchain has no funding in a block.
@@ -161,9 +161,12 @@ impl Swap {
         }
     }
 
-    /// Whether a claim could be first sent `blocks` after `tip`.
-    fn has_time(&self, tip: u32, blocks: u32) -> bool {
-        tip.saturating_add(blocks).saturating_add(CLAIM_BLOCKS) <= self.refund_height
+    /// Whether a funding that has this depth at `tip` may be claimed once it is deep enough. Only
+    /// Keelchain decides that, so a claimer needs no memory of whether it has shown its secret.
+    fn has_time(&self, tip: u32, depth: u32) -> bool {
+        let deep_at = tip.saturating_sub(depth).saturating_add(self.confirmations);
+        tip.max(deep_at.saturating_add(COMEBACK_BLOCKS)).saturating_add(CLAIM_BLOCKS)
+            <= self.refund_height
     }
 
     fn as_claimer(&self, sight: Sight, has_shown: bool, burial_blocks: u32) -> Decision {
@@ -184,7 +187,7 @@ impl Swap {
             }
             _ if lock.is_gone() => Decision::end(Stage::Returned),
             Funding::Made { by, output, spend: None | Some((Seen { depth: 0, .. }, _)) }
-                if is_out || by.depth >= self.confirmations && self.has_time(tip, 0) =>
+                if is_out || by.depth >= self.confirmations && self.has_time(tip, by.depth) =>
             {
                 Decision::send(Stage::Claiming, Send::Claim(output))
             }
@@ -198,7 +201,9 @@ impl Swap {
             {
                 Decision::wait(Stage::Locked)
             }
-            Funding::Made { .. } if self.has_time(tip, 0) => Decision::wait(Stage::Funded),
+            Funding::Made { by, .. } if self.has_time(tip, by.depth) => {
+                Decision::wait(Stage::Funded)
+            }
             _ => Decision::wait(Stage::Unwinding),
         }
     }
@@ -215,7 +220,7 @@ impl Swap {
             // A funding that was mined after the lock had returned would be a gift, so one that is
             // late must never be mined.
             Funding::None | Funding::Made { by: Seen { depth: 0, .. }, .. } => {
-                let is_on = !lock.is_gone() && self.has_time(tip, self.confirmations);
+                let is_on = !lock.is_gone() && self.has_time(tip, 0);
                 match has_agreed && (is_paid || is_on) {
                     true => Decision::send(Stage::Locked, Send::Funding),
                     false => Decision::send(Stage::Unwinding, Send::Cancellation),
@@ -251,7 +256,9 @@ impl Swap {
             {
                 Decision::send(Stage::Unwinding, Send::Refund(output))
             }
-            Funding::Made { .. } if self.has_time(tip, 0) => Decision::wait(Stage::Funded),
+            Funding::Made { by, .. } if self.has_time(tip, by.depth) => {
+                Decision::wait(Stage::Funded)
+            }
             Funding::Made { .. } => Decision::wait(Stage::Unwinding),
         }
     }
@@ -259,24 +266,81 @@ impl Swap {
 
 #[cfg(test)]
 mod tests {
-    use bitcoin::{Amount, OutPoint, TapNodeHash, hashes::Hash};
+    use bitcoin::{
+        Amount, OutPoint, TapNodeHash,
+        hashes::{Hash, sha256},
+    };
     use quay_state::RequestId;
 
     use super::*;
 
-    #[test]
-    fn a_node_that_is_too_far_behind_to_have_the_lock_ends_no_swap() {
+    fn swap(side: Side) -> Swap {
         let key = "79be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798";
-        let swap = |side| Swap {
+        Swap {
             lock: RequestId([1; 32]),
             amount: Amount::ONE_BTC,
             refund_height: 1_000,
             confirmations: 4,
             coin: OutPoint::null(),
+            salt: 0,
             claim: TapNodeHash::all_zeros(),
+            claimers_marker: Default::default(),
             refund_key: key.parse().unwrap(),
             side,
-        };
+        }
+    }
+
+    /// A change to the decisions must be made in `clients/typescript/src/swaps/deciding.ts` too.
+    #[test]
+    fn each_side_decides_as_the_typescript_client_does() {
+        use LockSight::{Forgotten, Live, Returned, Unknown, Unlocked};
+        const CASES: &str =
+            include_str!("../../../../../clients/typescript/test/swap-decisions.json");
+        #[derive(Deserialize)]
+        struct Cases {
+            tips: Vec<u32>,
+            depths: Vec<u32>,
+            sha256: sha256::Hash,
+        }
+        let Cases { tips, depths, sha256 } = serde_json::from_str(CASES).unwrap();
+        let secrets = [None, Some(Secret([2; 32]))];
+        let sides = [false, true].into_iter().flat_map(|flag| {
+            let [one, other] = secrets.map(|secret| Side::Funder { has_agreed: flag, secret });
+            [Side::Claimer { has_shown: flag }, one, other]
+        });
+        let seen = depths.iter().map(|depth| Seen { txid: Txid::all_zeros(), depth: *depth });
+        let spends = seen.clone().flat_map(|by| secrets.map(|secret| Some((by, secret))));
+        let output = Coin { outpoint: OutPoint::null(), value: Amount::ONE_BTC };
+        let mut fundings = vec![Funding::None];
+        for by in seen {
+            let spends = [None].into_iter().chain(spends.clone());
+            fundings.push(Funding::Displaced(by));
+            fundings.extend(spends.map(|spend| Funding::Made { by, output, spend }));
+        }
+        let locks = [Unknown, Live, Unlocked, Returned, Forgotten];
+        let mut decisions = String::new();
+        for swap in sides.map(swap) {
+            for (tip, lock) in tips.iter().flat_map(|tip| locks.map(|lock| (*tip, lock))) {
+                for &funding in &fundings {
+                    let Decision { stage, is_final, send, unlocks } =
+                        swap.decide(Sight { tip, lock, funding }, 6);
+                    let send = match send {
+                        None => "null",
+                        Some(Send::Funding) => "funding",
+                        Some(Send::Cancellation) => "cancellation",
+                        Some(Send::Claim(_)) => "claim",
+                        Some(Send::Refund(_)) => "refund",
+                    };
+                    decisions +=
+                        &format!("{} {is_final} {send} {unlocks}\n", serde_json::json!(stage));
+                }
+            }
+        }
+        assert_eq!(sha256::Hash::hash(decisions.as_bytes()), sha256);
+    }
+
+    #[test]
+    fn a_node_that_is_too_far_behind_to_have_the_lock_ends_no_swap() {
         let secret = Some(Secret([2; 32]));
         let output = Coin { outpoint: OutPoint::null(), value: Amount::ONE_BTC };
         let deep = Seen { txid: Txid::all_zeros(), depth: 6 };
@@ -286,7 +350,7 @@ mod tests {
             funding: Funding::Made { by: deep, output, spend },
         };
         let funder = swap(Side::Funder { has_agreed: true, secret });
-        let claimer = swap(Side::Claimer { salt: 0, has_shown: true });
+        let claimer = swap(Side::Claimer { has_shown: true });
         // The second is in a halt that has outlasted both timeouts.
         for tip in [950, 1_000 + 2 * UNLOCK_BLOCKS] {
             let claimed = funder.decide(sight(tip, Some((deep, secret))), 6);

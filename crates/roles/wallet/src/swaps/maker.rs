@@ -12,6 +12,7 @@ use bitcoin::{Amount, OutPoint};
 use params::fee_at;
 use quay_state::LockId;
 use tokio::sync::Mutex;
+use tower_http::cors::CorsLayer;
 
 use super::{
     Deal, Direction, Progress, Quote, SWAP_MIN, Stage, Swapper,
@@ -19,12 +20,12 @@ use super::{
 };
 use crate::{coins, paying};
 
-/// A funding with one input, its marker and its change.
-const FUNDING_VBYTES: u64 = 280;
+/// A funding with one input, its markers and its change.
+const FUNDING_VBYTES: u64 = 332;
 const CLAIM_VBYTES: u64 = 140;
 /// A keyed lock with a swap's memo, in least fees.
 const LOCK_FEES: u64 = 6;
-const MARKER: Amount = Amount::from_sat(330);
+const MARKERS: Amount = Amount::from_sat(2 * 330);
 /// For this long a quote holds, whatever Keelchain's fees do.
 const QUOTE_LIFETIME: Duration = Duration::from_secs(120);
 const QUOTES_MAX: usize = 10_000;
@@ -75,7 +76,7 @@ impl Maker {
         Self { desk, calls: Arc::new(tokio::sync::Semaphore::new(CALLS_MAX)) }
     }
 
-    /// Its three calls.
+    /// Its three calls. They take no credentials, so any page may make them.
     pub fn routes(&self) -> Router {
         let quote = async |State(maker): State<Self>, Json(asking): Json<Asking>| {
             maker.in_turn(|mut desk| async move { desk.quote(asking).await }).await
@@ -87,7 +88,10 @@ impl Maker {
             maker.in_turn(|mut desk| async move { desk.fund(locked).await }).await
         };
         let routes = Router::new().route("/v1/quotes", post(quote)).route("/v1/locks", post(lock));
-        routes.route("/v1/fundings", post(fund)).with_state(self.clone())
+        routes
+            .route("/v1/fundings", post(fund))
+            .layer(CorsLayer::permissive())
+            .with_state(self.clone())
     }
 
     async fn in_turn<T, F: Future<Output = anyhow::Result<T>>>(
@@ -129,10 +133,11 @@ impl Desk {
         let (Prices { fee_millionths, amount_max, .. }, bridge) =
             (self.prices, &self.swapper.bridge);
         ensure!(amount <= amount_max, "the most that it swaps is {}", coins(amount_max));
-        ensure!(self.swapper.swaps.len() < SWAPS_MAX, "it has too many swaps under way");
+        let agreed = self.swapper.swaps.values().filter(|swap| swap.is_agreed());
+        ensure!(agreed.count() < SWAPS_MAX, "it has too many swaps under way");
         let rate = paying::fee_rate(&bridge.keelchain).await.context("it can't reach Keelchain")?;
         let costs = match direction {
-            Direction::Out => fee_at(rate, FUNDING_VBYTES) + MARKER,
+            Direction::Out => fee_at(rate, FUNDING_VBYTES) + MARKERS,
             Direction::In => fee_at(rate, CLAIM_VBYTES) + bridge.quay.network().fee * LOCK_FEES,
         };
         let share = u128::from(amount.to_sat()) * u128::from(fee_millionths) / 1_000_000;

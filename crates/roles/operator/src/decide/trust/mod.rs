@@ -56,7 +56,7 @@ pub struct TrustRecord {
 pub struct Trust {
     keys: Keys,
     /// The bridge's settings and founders, from the operator's own genesis file.
-    founding: State,
+    founding: Arc<State>,
     /// Attesters' keys come from here, since a captured Quay can write any roster into its rows.
     rosters: RosterChain,
     facts: FactChecker,
@@ -101,7 +101,7 @@ impl Trust {
             examined: None,
             rota: Rota::default(),
             attester: Attester::default(),
-            founding,
+            founding: Arc::new(founding),
         }
     }
 
@@ -164,7 +164,11 @@ impl Trust {
         }
         if state.target_height().is_none() {
             let lacks_state = !self.is_linked || (state.is_light() && self.trusted.is_none());
-            let is_needed = lacks_state || self.rota.waited_blocks() >= ASK_AFTER_BLOCKS;
+            // Until the first attestation, every operator must execute every block.
+            let is_first =
+                !state.attestation.contains(&()) && state.is_on_attestation_duty(self.keys.id);
+            let is_needed =
+                lacks_state || is_first || self.rota.waited_blocks() >= ASK_AFTER_BLOCKS;
             return is_needed.then(|| self.attester.ask(&self.keys, observation))?;
         }
         // One owner's mistake must not end the others' quarantine.
@@ -298,10 +302,10 @@ impl Trust {
 
     /// The state that its vetoer goes by. With the veto on, the vetoer needs the approvals even of a
     /// first state that is yet to be checked: see [`Briefing::borne_out`](super::Briefing::borne_out).
-    pub fn vetoers_state(&self) -> &State {
+    pub fn vetoers_state(&self) -> Arc<State> {
         match self.is_veto_on() {
-            true => self.facts.checked(),
-            false => self.trusted.as_deref().unwrap_or(&self.founding),
+            true => self.facts.share_checked(),
+            false => self.trusted.as_ref().unwrap_or(&self.founding).clone(),
         }
     }
 
