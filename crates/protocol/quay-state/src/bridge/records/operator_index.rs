@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use tx_graph::OperatorId;
 
-use crate::{AccountId, State, Table, bridge::Operator};
+use crate::{AccountId, Table, bridge::Operator};
 
 /// The accounts in one version of the `operators` table. It is derived from that table, and is no row.
 #[derive(Default)]
@@ -13,14 +13,17 @@ pub struct OperatorIndex {
     accounts: BTreeSet<AccountId>,
 }
 
-impl State {
-    /// Says what [`State::operator_of`] does, without a pass over the operators.
-    pub(super) fn is_operators(&mut self, account: AccountId) -> bool {
-        if !self.operators.is_clone_of(&self.operator_index.indexed) {
-            let accounts = self.operators.iter().map(|(_, it)| it.account).collect();
-            self.operator_index =
-                Arc::new(OperatorIndex { indexed: self.operators.clone(), accounts });
+impl OperatorIndex {
+    /// Whether one of `operators` has `account`. It takes a pass over them only if they have changed.
+    pub(super) fn has(
+        self: &mut Arc<Self>,
+        operators: &Table<OperatorId, Operator>,
+        account: AccountId,
+    ) -> bool {
+        if !operators.is_clone_of(&self.indexed) {
+            let accounts = operators.iter().map(|(_, it)| it.account).collect();
+            *self = Arc::new(Self { indexed: operators.clone(), accounts });
         }
-        self.operator_index.accounts.contains(&account)
+        self.accounts.contains(&account)
     }
 }

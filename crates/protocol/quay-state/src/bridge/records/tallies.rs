@@ -38,7 +38,8 @@ impl State {
 
     /// Whether an account is an operator's, or has advanced a deposit.
     fn keeps_books(&mut self, account: AccountId) -> bool {
-        self.tallies.contains(&(account, Tallied::Advanced)) || self.is_operators(account)
+        self.tallies.contains(&(account, Tallied::Advanced))
+            || self.operator_index.has(&self.operators, account)
     }
 
     pub(crate) fn add_to_tally(&mut self, account: AccountId, what: Tallied, more: Amount) {
