@@ -68,7 +68,7 @@ fn a_cheating_sequencer_and_all_operators_neither_block_new_rules_nor_put_them_o
 #[test]
 fn a_lock_outlasts_an_upgrade() {
     let (mut world, secret, to) = (under_version_1(), Secret([8; 32]), By::Stranger.key().id());
-    let (amount, timeout) = (Amount::ONE_BTC, Timeout::KeelchainHeight(world.state.tip() + 100));
+    let (amount, timeout) = (Amount::ONE_BTC, Timeout::KeelchainHeight(world.state.tip() + 100u16));
     let terms = LockTerms { to, amount, hash: secret.hash(), timeout, memo: String::new() };
     let (fee, before) = (world.state.rules().fee * 3, world.state.balance(&to));
     assert!(world.request(By::User, fee, Action::Lock(terms.into())).is_accepted());
