@@ -35,5 +35,5 @@ It saves no CPU. It moves 113 ms of that block off the thread, which is over two
 
 ## Not built
 
-- **A cache for taproot keys.** It would move 30 ms more, at the price of a cache that the whole process shares.
+- **A cache for taproot keys.** It would move 30 ms more, at the price of a cache that the whole process shares. It has [since been built](execution-cost.md#the-changes).
 - **One row for a batch, in place of `queued` and `undated` rows for each withdrawal.** All of a withdrawal's table writes come to under 3 µs here. It would change stored rows and proofs for 15 ms a block.

@@ -34,7 +34,7 @@ Two things wait for no attestation. A Release for a Claim that is already mined 
 **Quay asks for one block at a time**, its *target*. A block is the target if it approves a draw, if an operator asks, if a sequencer reports a restart ([MX2](bugs/MX2-no-checkpoint-on-an-idle-bridge.md)), after 64 MiB of blocks, or at the first Keelchain block after any activity. An attestation is no activity.
 
 **The rota.** Three operators are on duty for a week, skipping the unavailable. The next three step in after 3 Keelchain blocks without an attestation, or 1 GiB of blocks, and everyone after 6, or 4 GiB. One that was needed stays until others have attested in ten Keelchain blocks.
-Everyone is full with the veto on, before the first attestation, and once more sequencers than can cheat vote for an upgrade.
+Everyone is full with the veto on, before the first attestation, and once more sequencers than can cheat vote for an upgrade. Those on duty [ask for the first as they start](execution-cost.md#every-run-began-with-40-full-operators).
 
 ## Where this differs from the first design
 
