@@ -43,7 +43,7 @@ A timeout is a time, or a Keelchain height. With times alone, a slow Keelchain w
 | Overload Quay until the grace is over | Unlocks wait with reclaims, which no budget sheds. |
 | Cheats make all the blocks | No beat ends. |
 | Halt Quay five times, each just as the payee is about to be heard | It works, if each spell has an honest leader's block and the payee's request reaches none of those leaders. Restarting the grace after each gap would stop that, but a slow Quay would then return nothing. |
-| Unlock in the block that returns it | Returns come after a block's requests. `scripts/bugs/` plants a lock that does both, and the simulation catches it. |
+| Unlock in the block that returns it | Returns come after a block's requests. `scripts/bugs/` plants a lock that does both, and the simulation and the audit each catch it. |
 | A thief with the hot key locks coins for itself | A lock counts towards the limit and needs a listed payee, and a return gives no allowance back. |
 | That thief declines a large incoming lock, for a share | Only owners may decline. |
 | Lock to a shop with an invoice's code, which nothing would enforce | Refused. A tag is allowed, and reaches the payee's transfer. |
