@@ -126,6 +126,25 @@ fn an_attestation_of_another_hash_or_by_another_key_is_refused() {
     assert_eq!(world.state.attested_height(), attested);
 }
 
+#[test]
+fn an_ejected_operators_attestation_counts_for_nothing() {
+    let mut world = attested_world();
+    let (_, false_claim) = world.claim(2, LotId(0));
+    world.mine_alone(&false_claim);
+    world.mine(6);
+    assert!(world.seat(2).ejected);
+    settle(&mut world);
+    let attested = world.state.attested_height();
+    world.ask(By::Operator(0), BridgeAction::AskForAttestation).unwrap();
+    assert_eq!(
+        world.ask(By::Operator(2), attestation(&world, 2, |_| {})),
+        Err(BridgeRefusal::Ejected)
+    );
+    let relayed = attestation(&world, 2, |_| {});
+    assert_eq!(world.ask(By::Operator(1), relayed), Err(BridgeRefusal::BadStatement));
+    assert_eq!(world.state.attested_height(), attested);
+}
+
 /// The newcomer may be the only honest operator, and the leaver no longer counts.
 #[test]
 fn a_change_of_the_roster_replaces_the_target() {
