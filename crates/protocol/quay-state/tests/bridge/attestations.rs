@@ -138,7 +138,7 @@ fn an_ejected_operators_attestation_counts_for_nothing() {
     world.ask(By::Operator(0), BridgeAction::AskForAttestation).unwrap();
     assert_eq!(
         world.ask(By::Operator(2), attestation(&world, 2, |_| {})),
-        Err(BridgeRefusal::Ejected)
+        Err(BridgeRefusal::NotSitting)
     );
     let relayed = attestation(&world, 2, |_| {});
     assert_eq!(world.ask(By::Operator(1), relayed), Err(BridgeRefusal::BadStatement));
