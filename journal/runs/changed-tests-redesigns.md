@@ -10,7 +10,7 @@ In that range no scenario's seed, timing or faults changed, and no limit was rai
 | test | what it no longer shows | what would restore it |
 | --- | --- | --- |
 | `deposit-rush`, `operator-away` | Their deposits take the new key path. Old addresses still need a rescue, and nothing now plays 3,000 of those a block. | A copy of `deposit-rush` with `old_addresses = 1` |
-| `an_ejected_operators_attestation_counts_for_nothing` | Its replacement has an operator that left, and none that was ejected. | The same test after a false Claim |
+| `an_ejected_operators_attestation_counts_for_nothing` | Its replacement has an operator that left, and none that was ejected. | Restored for Quay's rule, in `bridge::attestations`, with no real processes |
 | `twelve_sequencers_pass_no_forged_request_by_attesting_…` | `sequencers_cant_attest_in_an_operators_name` has no real processes. | A case in `trust::forged_requests` |
 | The halt in `repayment::` | It waits for the window by turning the veto on. No real processes now play a halt and a pre-signed Take with it off. `takes::` does, by hand. | Sequencers that refuse prompt Takes |
 | `first-back-shuts-the-door.patch` | It plants another bug, for a unit test. Nothing shows that `a_cheat_cannot_keep_an_honest_sequencer_on_the_bench` can still fail. | Naming that test, if the new bug fails it |
@@ -72,7 +72,7 @@ The same review read these too, and ran nothing.
 | `no_challenge_is_buried_under_a_storm_of_claims` | Its lots, batches and deposits are capped lower, so that its 120 lots aren't gathered. | **A changed workload.** The lots to claim are the same. Each is now half of the largest, and the default limits are not played. |
 | The crew | Operators report their coins in only two files. | **Looser than the product.** The other tests never meet a refusal for want of coins. |
 | The audit's `no room` | It is also excused if no sound operator has reported enough for all that is unsettled. | Looser with the rule, and further: coins that several hold between them don't count. |
-| The second checker's `no room` | It is also excused if the poorest operator has reported too little. | **Looser.** One poor or lying operator excuses every refusal. The audit's bound would restore it. |
+| The second checker's `no room` | It is also excused if the poorest operator has reported too little. | It was looser, since one poor or lying operator excused every refusal. It now has the audit's bound. |
 | The audit's balances | An operator's may be higher by what Quay says it repaid for stakes. | Looser with the rule. Only snapshots hold Quay to that sum. |
 | `nor_do_lots_that_nobody_gathers_…` | It no longer asserts that none of its lots is due to be gathered. | Looser with the rule |
 | `no_report_widens_the_lanes_…` | A report may now shrink the room. A new test bounds what a liar takes away. | Looser with the rule |
