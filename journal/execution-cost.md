@@ -1,7 +1,7 @@
 # What a crossing costs to execute and to sign
 
-**The thread that executes was not what bounded five times the peak.** It needs about an eighth of a Keelchain block's two seconds. Every run began with all 40 operators executing every block, which no machine of 32 cores can carry at that load.
-The changes to execution save about a third of applying requests, and 2 to 3% of the machine. They leave the state's bytes as they were.
+**The thread that executes was not what bounded five times the peak.** It needs about an eighth of a Keelchain block's two seconds. Every run began with all 40 operators executing every block, which 32 cores can't carry at that load (derived). That start is now shorter, but **no healthy run at five times the peak has shown whether it is enough**.
+The changes to execution save a quarter of applying requests, which is about 1% of the machine. They leave the state's bytes as they were.
 
 ## The problem
 
@@ -33,7 +33,7 @@ This is the quietest run before the changes. A Keelchain block wrote 92,000 rows
 | ed25519 (derived) | 330 | 15 | 270 | 17,500 requests at 15.6 µs |
 | MuSig2 for 2,500 deposits (derived) | 3,400 in all | | 3,000 | See below |
 
-That adds up to about 19 of the machine's 64 core-seconds. A block's path through the leader and then a voter takes about 0.6 s of every two. So the bound is the machine's CPU, and few blocks were a symptom.
+That adds up to about 18 of the machine's 64 core-seconds. A block's path through the leader and then a voter takes about 0.6 s of every two. So the bound is the machine's CPU, and few blocks were a symptom.
 The users took 2.0 to 2.3 s a block while they offered the whole load, and Keelchain 0.6 to 1.1. Blocks came on time, and the harness was at most 0.23 s late on a machine that was overloaded fourfold. Neither is the limit.
 
 ### Who signs a deposit
@@ -59,7 +59,7 @@ The backlog made the governor ration requests. Batches then missed their blocks,
 | Operators are light from the genesis, which they have | The right end, but it needs a second way of becoming full. Not built. |
 | **The operators on duty ask for the first attestation as they start** | Chosen. |
 
-A real bridge gains ten minutes of light operators, once. It is the benchmarks that were misled.
+They still need a checkpoint and a retry, so the load's first block may find them full. A real bridge gains ten minutes of light operators, once. It is the benchmarks that were misled.
 
 ## The changes
 
@@ -78,7 +78,7 @@ Side by side, applying requests took 173 ms before and 130 after.
 
 - **Prefetching every request's accounts**, 32 at a time. It cost what it saved, since most busy accounts are already among the block's writes.
 - **Galloping through a block's outputs** for sorted keys. It still read them all from memory, and 24 ms became 21.
-- **The first benchmark confirmed no block**, so the replica held 64 tries and reused no node. The table's 280 ms has about 30 of that.
+- **The first benchmark confirmed no block**, so the replica held 64 tries and reused no node. The table's 280 ms has about 30 of that. A trial of more spare room in the arenas showed nothing for the same reason, and was not repeated.
 - **We tried to profile the whole bridge beside other work**, with 64 nodes and then with ten at two fifths of the pace. Both shed load, so they show an overload and not a crossing.
 
 ## Not built
