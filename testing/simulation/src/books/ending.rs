@@ -112,6 +112,8 @@ impl Books {
 fn busy_lot(stage: &SimulationStage) -> Option<String> {
     let state = stage.quay.state();
     let (id, lot) = state.lots.iter().find(|(_, lot)| match &lot.status {
+        // It must open to honest operators, but only once the cheat's hold has lapsed.
+        LotStatus::Free if state.cut_for(lot).is_some_and(|id| !stage.is_honest(id)) => true,
         // A lot stays free until its Redeem is buried.
         LotStatus::Free => stage.keel.chain().spender(&lot.output.outpoint).is_some(),
         LotStatus::Planned(_) => false,
