@@ -927,6 +927,7 @@ An independent review read every change to an existing test from `f72f98c4` to `
 | `both_directions_end_once_though_each_process_is_killed_and_each_disk_is_lost`, and the guide to locks and swaps | The first repeats `swap finish` until the dead maker is paid, where one unlock had 3 s. The guide's blocks take 2 s, not 0.5 s, since a funder has 24 blocks to agree. | Not yet |
 | `a_wiped_leader_does_not_contradict_its_own_proposal`, and its control with the rejoin rule blinded | The wiped leader has no links to the three dead machines, as on real links. With them it waited minutes for a block on about one seed in twelve, and then proposed nothing in either twin. The assertions and times are the same. | Not yet |
 | The simulation's `unspent_credit`, in `--hard-times` | It demanded a claim of any lot of 2 coins that the credit covered, which holds only of a vault with no large lots. Gathering now makes such lots, and seeds 41 and 161 failed though their operators did as documented. Once the vault has a lot that is larger than the credit and than any that a seed draws, lots of under an eighth of the credit are excused. **Looser** in that case alone. | Not yet |
+| The simulation's `busy_lot` | A run doesn't end while a lot is kept for the cheat that had it cut. Seeds 7102188 and 7102368 of `--reporting` ended during those 18 blocks, and reported the lot as closed to honest operators. The check of closed lots is unchanged, and now comes after the hold. | Not yet |
 | `a_deposit_and_a_payout_show_from_the_mempool_on_…` | It mines by hand until the advance and the mined Payout have shown. It had to catch each within five blocks of 500 ms. The assertions are the same. | Not yet |
 | `business::faults`, `a_long_list_says_…` | Their withdrawals give `--max-fee`. After 12 blocks with no buried Payout the fee rises sevenfold, so Quay rightly refused one that had been quoted just before. | Not yet |
 | `sequencers_on_backups_wait_for_a_block_…` | It waits until the light operator has a block that no backup has. It took that for granted after 2 s. | Not yet |

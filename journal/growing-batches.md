@@ -79,7 +79,7 @@ The cost is that a miner who extorts such a batch gets each rung a block sooner.
 We expected growing at once to cost 6 vbytes a crossing, since a block that comes during a replacement leaves a remainder, which needs a Payout of its own. It cost one Payout in 43, and 400 units a user in fees.
 The second row is the third with `least_batch` always a sixth of a block, and an operator that always waits for that many.
 
-The target of 195 is missed by this change alone. Of the 164,000 vbytes, 43,000 are Payouts, 53,000 deposits and Sweeps, 20,000 Quay's commitments, 30,000 claims with their stake branches, and 19,000 the rest.
+The target of 195 is missed by this change alone, and took [saving up](saving-up.md) too. Of the 164,000 vbytes, 43,000 are Payouts, 53,000 deposits and Sweeps, 20,000 Quay's commitments, 30,000 claims with their stake branches, and 19,000 the rest.
 
 These passed unchanged on seed 6302, one run each, alone on 32 cores. The bank runs were at d28d9c9c with this change, and the others at 04db97c6.
 

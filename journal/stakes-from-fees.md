@@ -58,7 +58,7 @@ This pays only because [small lots are gathered](small-lots.md#gathering). The y
 
 One run on a crowded machine, of `scenarios/young-growth.toml` cut to 1,000 blocks of 450 ms, passed its audit. It made 1,029 lots and ended with 63, where full ones would be 48. Deposits waited 10 blocks at the 99th percentile.
 In another of 400 blocks, all 1,612 statements agreed with the audit. The four operators earned 0.27 coin after miners' fees, fronted 0.89, and were still owed 0.78.
-So a young bridge is at a loss for its first days, while it buys the outputs that its small and planned lots use over and over. The whole 2,880 blocks have not been run.
+So a young bridge is at a loss for its first days, while it buys the outputs that its small and planned lots use over and over. [The whole 2,880 blocks](saving-up.md#operators-profit) end in a profit.
 
 ## What an attack on paper found
 

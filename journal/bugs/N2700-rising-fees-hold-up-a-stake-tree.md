@@ -9,7 +9,7 @@ Tests: `seed_1001089_rising_fees_leave_no_operator_out_of_a_lot` (expected to fa
 A run of 3,000 new seeds of hard times found it four times: `--hard-times` 1000948, 1001089 and 1001717, and 1004798 with `--faulty-nodes --lending`. It has not been tried on real processes.
 Each has the veto on and no cheat. Fees jump to 25 times normal or more, and then rise by about 6% a block. The payment for an operator's stake tree stays unmined, Quay stops waiting for it after 18 blocks, and a lot is made that it can neither claim nor redeem.
 
-All four pass with the changes of fees left out. With the veto off none reports this, but 1000948 then leaves a deposit unswept, which was not traced.
+All four pass with the changes of fees left out. With the veto off none reports this, but 1000948 then leaves a deposit unswept, which was not traced. Seed 7101001 does the same: fees rise from 34 to 255 times normal, and a deposit waits 39 blocks for its plan, probably since Quay's tree is held up likewise. Seeds 7100110, 7100875 and 7101489 of `--hard-times --reporting` leave an operator out.
 
 ## Cause
 

@@ -11,9 +11,9 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 23 | 153
+[Operator](#operator) | 24 | 154
 [Replica](#replica) | 0 | 1
-[Rules](#rules) | 9 | 88
+[Rules](#rules) | 11 | 90
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
 [Signing](#signing) | 3 | 13
 [Storage and syncing](#storage-and-syncing) | 3 | 44
@@ -272,6 +272,7 @@ component | open | in all
 - [K67](K67-honest-and-able.md): The first trust row asks more of its honest operator than the brief does
 - [K68](K68-hours-need-space.md): The 2 hours were made to depend on block space and a fee ceiling, and replaced sequencers count as cheats
 - [K69](K69-nine-alone.md): The promise against nine sequencers with no operator was weakened
+- [MY3](MY3-dear-payments-to-itself.md): An operator's payment to itself can cost more than the simulation's books allow
 - [N2406](N2406-late-after-a-replacement-and-reorgs.md): On a bridge with one or two lanes, repeated reorgs can make a withdrawal late
 - [N540](N540-offers-in-every-lane.md): If every lane holds a batch of which no honest operator can afford any part, a cheat's offers for them keep the queue waiting
 - [N68](N68-outage-vetoes-honest-claims.md): With the veto on, an operator that missed blocks which no sequencer or operator still holds vetoes honest claims until its owner consents
@@ -434,6 +435,8 @@ component | open | in all
 - [K13](K13-overload.md): Past its capacity, Quay accepts withdrawals that are then late, and leaves requests unanswered for over 30 seconds
 - [K39](K39-growth.md): Quay's state, and indexers' tables, grow for good
 - [K57](K57-veto-and-absence.md): With the veto on, absent operators hold up deposits
+- [MY1](MY1-a-mined-part-leaves-its-coins-promised.md): The coins of a mined partial Payout count as unspent until its operator reports again
+- [MY2](MY2-two-withdrawals-get-the-last-coins.md): A batch with no deadline can take coins that Quay has just promised to a withdrawal with one
 - [N2302](N2302-replaced-keys-and-old-addresses.md): Replaced sequencers keep their hold on old addresses
 - [N2700](N2700-rising-fees-hold-up-a-stake-tree.md): With the veto on, fees that keep rising leave an honest operator out of new lots
 - [N601](N601-fork-and-27-operators.md): Six sequencers and 27 operators can rob the vault, though an honest operator is running
