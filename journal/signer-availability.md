@@ -38,6 +38,7 @@ Everything else is one sequencer's memory (`cosigner`'s `attendance/lister.rs`),
 - **while** that member misses heartbeats or says that it is stopping. One good heartbeat ends that, and nothing is remembered. The first sequencer to notice a change alerts the others, so all agree within a second.
 - **after** that member spoils one of its plans: until the next Keelchain block, and on further strikes for 4, 16 and 64 blocks. Plans that fail together are one strike, and each 72 blocks after a listing has ended take one away.
 
+An operator that fails a migration while Quay awaits an attestation gets no further strike ([MX3](bugs/MX3-strikes-for-awaiting-an-attestation.md)).
 If its list leaves it no plan at all, its spoilers' listings end with the block, and their strikes stay. While a deposit to an old address waits, they last an eighth of a deposit's timeout at most.
 A restarted sequencer goes on listing the silent of its own row, and forgets its strikes.
 

@@ -92,13 +92,22 @@ impl Lister {
 
     /// Lists a member that has spoilt `plan`. Returns whether that is a new strike: plans that were
     /// ordered before a listing had ended fail together, and count once.
+    ///
+    /// A light operator may have to refuse a migration until that is attested. So while Quay awaits an
+    /// attestation, such a failure costs only what a first strike does.
     pub fn note_spoiler(&mut self, state: &State, plan: &SweepPlan, member: Member) -> bool {
         let (tip, strikes) = (state.tip(), self.strikes.entry(member).or_default());
         let is_new = plan.ordered >= strikes.until;
         if is_new {
             strikes.since = tip;
-            let earlier = strikes.count_at(tip).min(LISTED_BLOCKS.len() as u32 - 1);
-            (strikes.count, strikes.until) = (earlier + 1, tip + LISTED_BLOCKS[earlier as usize]);
+            let may_be_unattested = matches!(member, Member::Operator(_))
+                && plan.migration.is_some()
+                && state.target_height().is_some();
+            let standing = strikes.count_at(tip);
+            let earlier = standing.min(LISTED_BLOCKS.len() as u32 - 1);
+            let earlier = if may_be_unattested { 0 } else { earlier };
+            strikes.count = standing.max(earlier + 1);
+            strikes.until = tip + LISTED_BLOCKS[earlier as usize];
         }
         (strikes.until, strikes.has_answered) = (strikes.until.max(tip + 1u32), false);
         is_new

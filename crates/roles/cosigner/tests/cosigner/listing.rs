@@ -2,8 +2,8 @@
 
 use cosigner::attendance::{Lister, is_published};
 use quay_state::{
-    SequencerIndex,
-    bridge::{DepositStatus, Member, SweepPlan},
+    Forge, SequencerIndex,
+    bridge::{DepositStatus, Member, Migration, SweepPlan},
 };
 use testkit::world::{World, coins};
 use tx_graph::output::DepositOutput;
@@ -101,6 +101,25 @@ fn a_member_that_keeps_spoiling_is_listed_for_longer_up_to_a_limit() {
         coordinator.blocks_listed(operator(3))
     });
     assert_eq!(listed, [1, 4, 16, 64, 64, 64]);
+}
+
+/// A light operator must refuse such a migration, so attesters that withhold could have it listed for hours.
+#[test]
+fn strikes_dont_add_up_for_migrations_that_may_lack_an_attestation() {
+    for (is_attested, expected) in [(false, [1, 1, 1]), (true, [1, 4, 16])] {
+        let mut coordinator = Coordinator::new();
+        let signers = coordinator.plan.signers.clone();
+        coordinator.plan.migration = Some(Migration { signers, lots: Default::default() });
+        let listed = [(); 3].map(|()| {
+            assert!(coordinator.world.state.target_height().is_some());
+            if is_attested {
+                coordinator.world.state.attesting.remove(&());
+            }
+            coordinator.spoil(operator(3));
+            coordinator.blocks_listed(operator(3))
+        });
+        assert_eq!(listed, expected);
+    }
 }
 
 #[test]
