@@ -11,7 +11,7 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 23 | 153
+[Operator](#operator) | 23 | 154
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 9 | 88
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
@@ -339,6 +339,7 @@ component | open | in all
 - [M5](M5-newcomer-without-stakes.md): One operator with no stake outputs blocks the fourth replacement of a sequencer
 - [M6](M6-a-lot-it-cant-claim.md): With the veto on, a lot that a leaver signed but can't claim held its bond for good
 - [M7](M7-gone-with-a-stake.md): A leaver is gone while a stake of its own is still locked
+- [MO1](MO1-returning-attester-drops-its-state.md): An attester that comes back from an outage drops its whole state, and then downloads it again
 - [N105](N105-joiner-asks-for-no-vouch.md): An operator that leaves `operators` out of its configuration can ask no founder to vouch, and so can stay in quarantine
 - [N120](N120-tiny-lots-cost-operators.md): While no migration is signed, tiny lots make operators give stake outputs without end
 - [N1201](N1201-a-split-node-drops-a-saved-release.md): A Keelchain node that has split off makes an operator forget a saved Release

@@ -1,7 +1,10 @@
 //! When an operator executes every block: in its turn, and when attestations don't come.
 
 use params::KeelHeight;
-use quay_state::{QuayHeight, bridge::View};
+use quay_state::{
+    QuayHeight,
+    bridge::{Member, View},
+};
 use tx_graph::OperatorId;
 
 use super::ChainHead;
@@ -23,6 +26,9 @@ pub(super) struct Rota {
     /// The attested height and its own tip, when it last counted another's attestation.
     relieved_at: (QuayHeight, KeelHeight),
     is_everyone_full: bool,
+    /// Whether Quay lists it as unavailable. The rota then skips it, though it may be back on duty as
+    /// soon as the sequencers reach it, so it keeps a whole state if it has one.
+    is_skipped: bool,
     is_light: bool,
 }
 
@@ -60,6 +66,7 @@ impl Rota {
             (wait.blocks, wait.counted_at) = (wait.blocks + 1, self.now);
         }
         self.is_everyone_full = state.needs_every_operator_full();
+        self.is_skipped = state.is_unavailable(Member::Operator(me));
         let is_last_attester = state.attestation.get(&()).is_some_and(|row| row.operator == me);
         if is_last_attester || state.calls_on(me, self.waited_blocks()) {
             (self.stay_blocks, self.relieved_at) = (STAND_DOWN_BLOCKS, (attested, tip));
@@ -83,7 +90,7 @@ impl Rota {
     }
 
     pub(super) fn wants_full(&self) -> bool {
-        self.is_everyone_full || self.stay_blocks > 0
+        self.is_everyone_full || self.stay_blocks > 0 || (self.is_skipped && !self.is_light)
     }
 
     pub(super) fn has_failed_to_step_in(&self) -> bool {

@@ -1,7 +1,11 @@
 //! Who executes every block, and who steps in.
 
-use quay_state::{Forge, bridge::BridgeAction};
+use quay_state::{
+    Forge,
+    bridge::{BridgeAction, Member},
+};
 use testkit::world::{By, World};
+use tx_graph::OperatorId;
 
 use super::{
     light::light,
@@ -47,6 +51,20 @@ fn those_on_duty_ask_for_the_first_attestation_before_keelchain_has_made_a_block
     assert_eq!(asks(&world), [true, false]);
     attest_afresh(&mut world, 0);
     assert_eq!(asks(&world), [false; 2]);
+}
+
+#[test]
+fn one_that_comes_back_keeps_its_whole_state_while_quay_still_lists_it() {
+    let mut world = world(0);
+    attest_afresh(&mut world, 0);
+    world.make_unavailable(&[1, 7].map(|id| Member::Operator(OperatorId(id))));
+    world.mine(2);
+    assert!(!world.state.is_on_attestation_duty(OperatorId(1)));
+    assert!(Node::new(&world, 1).trust.wants_full());
+
+    let mut was_light = light(&mut world, 7);
+    was_light.follow(&world);
+    assert!(!was_light.trust.wants_full());
 }
 
 #[test]
