@@ -15,7 +15,7 @@ component | open | in all
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 9 | 88
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
-[Signing](#signing) | 3 | 13
+[Signing](#signing) | 3 | 14
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 20
 [TypeScript client](#typescript-client) | 0 | 60
@@ -627,6 +627,7 @@ component | open | in all
 - [K37](K37-handshakes-and-replays.md): Strangers can take every place for handshakes, and an overheard call can be replayed to the limiter
 - [LD6](LD6-no-estimate-no-deposits.md): With no fee estimate and full blocks, no deposit is minted
 - [LD8](LD8-lone-operator-a-block-behind.md): With slow blocks, one block's lag at the only live operator stops every deposit
+- [MX3](MX3-strikes-for-awaiting-an-attestation.md): Attesters that withhold can have honest light operators struck, and left out of plans for hours
 - [N2802](N2802-a-lost-node-passes-for-lag.md): A signer that has lost its Keelchain node is waited for as if it only lagged
 - [N700](N700-a-block-behind.md): A member whose Keelchain node stayed a block behind was suspended, and did nothing
 - [O8](O8-early-take-of-a-rotated-key.md): One sequencer sends a rotated key's lot to the retired wallet
