@@ -11,11 +11,11 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 24 | 154
+[Operator](#operator) | 24 | 155
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 11 | 90
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
-[Signing](#signing) | 3 | 13
+[Signing](#signing) | 3 | 14
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 20
 [TypeScript client](#typescript-client) | 0 | 60
@@ -340,6 +340,7 @@ component | open | in all
 - [M5](M5-newcomer-without-stakes.md): One operator with no stake outputs blocks the fourth replacement of a sequencer
 - [M6](M6-a-lot-it-cant-claim.md): With the veto on, a lot that a leaver signed but can't claim held its bond for good
 - [M7](M7-gone-with-a-stake.md): A leaver is gone while a stake of its own is still locked
+- [MO1](MO1-returning-attester-drops-its-state.md): An attester that comes back from an outage drops its whole state, and then downloads it again
 - [N105](N105-joiner-asks-for-no-vouch.md): An operator that leaves `operators` out of its configuration can ask no founder to vouch, and so can stay in quarantine
 - [N120](N120-tiny-lots-cost-operators.md): While no migration is signed, tiny lots make operators give stake outputs without end
 - [N1201](N1201-a-split-node-drops-a-saved-release.md): A Keelchain node that has split off makes an operator forget a saved Release
@@ -629,6 +630,7 @@ component | open | in all
 - [K37](K37-handshakes-and-replays.md): Strangers can take every place for handshakes, and an overheard call can be replayed to the limiter
 - [LD6](LD6-no-estimate-no-deposits.md): With no fee estimate and full blocks, no deposit is minted
 - [LD8](LD8-lone-operator-a-block-behind.md): With slow blocks, one block's lag at the only live operator stops every deposit
+- [MX3](MX3-strikes-for-awaiting-an-attestation.md): Attesters that withhold can have honest light operators struck, and left out of plans for hours
 - [N2802](N2802-a-lost-node-passes-for-lag.md): A signer that has lost its Keelchain node is waited for as if it only lagged
 - [N700](N700-a-block-behind.md): A member whose Keelchain node stayed a block behind was suspended, and did nothing
 - [O8](O8-early-take-of-a-rotated-key.md): One sequencer sends a rotated key's lot to the retired wallet
