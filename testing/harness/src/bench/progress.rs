@@ -13,6 +13,7 @@ use tx_graph::Claimant;
 use super::faults::Faults;
 use super::load::{OpenClaim, Users};
 use super::stage::BenchStage;
+use crate::cluster::Disk;
 use crate::scenario::{Effect, Fault, Role, Scenario, Victims};
 
 /// An operator claims a block or two after its payout is buried, so the drain waits this long for more.
@@ -173,11 +174,11 @@ impl Progress<'_> {
     }
 }
 
-/// Whether a run with this fault may hurry its drain. Fault tests keep their pace, but a run with an
-/// operator dead for good is compared with one that has none.
+/// Whether a run with this fault may hurry its drain. Fault tests keep their pace, but a run that only
+/// kills single members, and keeps their disks, is compared with one that has none.
 fn leaves_time_alone(fault: &Fault) -> bool {
-    matches!((&fault.effect, fault.victims), (Effect::Kill(_), Victims::Drawn(Role::Operator, _)))
-        && fault.for_blocks.is_none()
+    fault.effect == Effect::Kill(Disk::Kept)
+        && matches!(fault.victims, Victims::Drawn(Role::Operator | Role::Sequencer, 1))
 }
 
 /// How many blocks the last stake of `claims` is still locked for, or 0 unless all are repaid.

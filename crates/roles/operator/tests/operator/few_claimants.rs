@@ -52,18 +52,20 @@ fn it_waits_six_blocks_for_a_lot_to_claim_unless_it_needs_the_coins() {
 }
 
 #[test]
-fn what_is_left_after_a_full_lot_waits_for_the_next_turns_credit() {
+fn on_a_busy_bridge_less_than_a_full_lot_waits_for_the_next_turns_credit() {
     for earns_more in [true, false] {
-        let lots = [300, 500, 500, 500, 500, 500].map(coins);
-        let mut crew = alone(lots.into(), coins(25_000));
-        [250, 250, 250, 52].into_iter().for_each(|it| _ = crew.world.earn(HONEST, coins(it)));
+        let lots = [coins(300)].into_iter().chain([coins(500); 14]);
+        let mut crew = alone(lots.collect(), coins(50_000));
+        [250, 250, 250, 250, 250, 250, 250, 52]
+            .into_iter()
+            .for_each(|it| _ = crew.batch(coins(it)));
         crew.run(60);
-        assert_eq!(asked(&crew), [1, 0]);
+        assert_eq!(asked(&crew), [3, 0]);
         if earns_more {
             crew.world.earn(HONEST, coins(200));
         }
-        crew.run(40);
-        assert_eq!(asked(&crew), if earns_more { [2, 0] } else { [1, 1] });
+        crew.run(60);
+        assert_eq!(asked(&crew), if earns_more { [4, 0] } else { [3, 1] });
     }
 }
 
