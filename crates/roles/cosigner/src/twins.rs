@@ -28,6 +28,9 @@ const NAMESPACE: &str = "ferrybridge/cosigner/presence";
 const PATIENCE: Duration = Duration::from_secs(2);
 const BODY_BYTES_MAX: usize = 1 << 10;
 const CHECK_GAP: Duration = Duration::from_secs(30);
+/// Asking the sequencers takes a TLS handshake with each, and their answers change only with their
+/// configurations. So they are asked at one check in this many.
+const CHECKS_AN_ASKING: u32 = 10;
 
 type Challenge = [u8; 32];
 
@@ -58,17 +61,27 @@ impl Search {
     /// this member. A sequencer's word only says where to look.
     #[tasks::boxed]
     pub async fn find(&self, state: &State, own: Option<u64>) -> Option<Twin> {
+        self.find_at(state, &self.ask_sequencers(state).await, own).await
+    }
+
+    /// Where more sequencers than can cheat call this member.
+    async fn ask_sequencers(&self, state: &State) -> Vec<String> {
         let mut answers =
             FuturesUnordered::from_iter(state.sequencers().map(|it| self.ask(state, it)));
-        let (mut urls, mut answered) = (self.urls_of(state, self.me.member), 0);
-        while answered <= state.cheats_max()
+        let mut urls = Vec::new();
+        while urls.len() <= state.cheats_max()
             && let Some(answer) = answers.next().await
         {
-            answered += usize::from(answer.is_some());
             urls.extend(answer);
         }
+        urls
+    }
+
+    /// As [`Search::find`], with the addresses that sequencers have `told`.
+    async fn find_at(&self, state: &State, told: &[String], own: Option<u64>) -> Option<Twin> {
+        let urls = self.urls_of(state, self.me.member);
         let origin = |url: &String| Some(Url::parse(url).ok()?.origin().ascii_serialization());
-        let urls = BTreeSet::from_iter(urls.iter().filter_map(origin));
+        let urls = BTreeSet::from_iter(urls.iter().chain(told).filter_map(origin));
         let found = join_all(urls.into_iter().map(async |url| {
             let process = self.process_at(&url).await.filter(|it| Some(*it) != own)?;
             Some(Twin { url, process })
@@ -97,11 +110,16 @@ impl Search {
     /// Raises an alarm while there is a twin, since one may have been out of reach at the start.
     #[tasks::boxed]
     pub async fn keep_checking(self, replica: Replica, monitor: Monitor) {
-        loop {
+        let mut told = Vec::new();
+        for nth in (0..CHECKS_AN_ASKING).cycle() {
             tokio::time::sleep(CHECK_GAP).await;
-            match self.check_alone(&replica).await {
-                Ok(()) => monitor.clear(Alarm::KeyInUse),
-                Err(twin) => monitor.raise(Alarm::KeyInUse, twin),
+            let state = replica.head().state().clone();
+            if nth == 0 || told.len() <= state.cheats_max() {
+                told = self.ask_sequencers(&state).await;
+            }
+            match self.find_at(&state, &told, Some(process_id())).await {
+                None => monitor.clear(Alarm::KeyInUse),
+                Some(twin) => monitor.raise(Alarm::KeyInUse, twin),
             }
         }
     }
