@@ -933,3 +933,4 @@ An independent review read every change to an existing test from `f72f98c4` to `
 | `the_sweeps_operator_is_replaced_within_the_plan_…` | The spoiler runs from the start. Restarted as one, it could miss heartbeats and not be chosen. The test has 8 cores in place of 2. | Not yet |
 | `a_rolling_restart_costs_no_plan_…` | It reads the listing at the newest height, and has 4 cores in place of 2. | Not yet |
 | The simulation's slices of seeds, and `the_books_follow_each_way_that_a_lock_ends` | One seed in eight also makes 12 locks, and the first slice must reach an unlock and a return. No named regression seed is among them. The audit's test checks the world's solvency and invariants at its end, not after each block, so that the audit is what finds a planted bug. | Not yet |
+| `operator-gone` and `deposit-rush`, and any run that has no fault or only kills single members | Their files are unchanged. Once only repaid claims' stakes are awaited, the harness [mines those blocks](operator-cpu.md#the-drain) as fast as Quay sees them. The blocks, the limits and the audit are the same. | Not yet |

@@ -37,7 +37,7 @@ A prompt Take leaves the stake in its connector until `take_blocks` have passed,
 | **Mine those blocks as fast as Quay sees them** | Chosen. |
 
 While nothing is awaited but the stakes of repaid claims, the harness mines two blocks, waits for Quay to see them, and repeats. Every block and every recovery still happens, and is metered and audited. The report counts them in `drain_blocks_hurried`.
-A run with a fault keeps its pace, unless its only faults are operators killed for good, since that run is compared with one that has none.
+A run with a fault keeps its pace, unless it only kills single members and keeps their disks, since such a run is compared with one that has none. `operator-gone` is one: with production's timeouts its drain has 159 blocks or more.
 
 **This is a gain of the benchmark's, and not of the product's.** It is about 90 s of all nodes' 540, or 2 ms a crossing (derived). It takes back what the benchmark lost when prompt Takes came.
 
@@ -53,16 +53,20 @@ A run with a fault keeps its pace, unless its only faults are operators killed f
 | An operator's own deposits are sought twice in a timeout, and not at each pass | 1.5 s | One that Quay learns of late is refunded up to a day later. |
 | An attestation's block is checked by a digest in memory, and not by decoding a megabyte | 1.5 s | Nothing |
 | A block is fresh for 400 ms. At 300, each of a busy Quay's was followed by a call for the head. | 1 s, and a quarter of the calls to sequencers | A source that holds blocks back is left 100 ms later. |
+| A member asks the sequencers for its own address at every tenth search for a twin. Each asking is 12 TLS handshakes. | 2 s, and as much at sequencers | A twin at an address that only a sequencer has newly learnt is found within 5 minutes, not 30 s. |
 
 No check was dropped.
 
 The old and the new build ran side by side once, with 4 sequencers, 10 operators and 22 blocks of the peak. Operators took 61 s and 42, and sequencers 62 and 48. The machine was starved, so both runs missed their limits on waits, and two more operators of the old build had stepped in as full ones.
 In the loaded blocks its light operators showed no gain there.
 
+A later profile was of a release build with all 40 operators, on a quiet machine. Deciding and asking Keelchain were 9% of a light operator, where the table above has 27%. Signing and checking graphs were 20%, applying entries 13%, the log 10% and certificates 4%.
+An idle block still cost the operators about 1.4 s, most of it for receiving, checking and flushing Quay's five empty blocks a second.
+
 ## Claims, and not Redeems
 
-`claimed_coins_share` was 0.88 to 0.98. A turn at paying earns about 1,230 coins: two full lots, and a remainder that fits only a few new lots. Four in five of those have other claimants, so after 6 blocks it often redeemed one.
-A model of the peak's pools, turns and choices gave the same range, and compared waits over 8 to 12 seeds:
+`claimed_coins_share` was 0.88 to 0.98. Credit of under a full lot fits only a few new lots. Four in five of those have other claimants, so after 6 blocks it often redeemed one.
+A model of the peak's pools, turns and choices gave about the same range, and compared waits over 8 to 12 seeds. Its turns were two blocks long, which is too long: see below.
 
 | the remainder waits, blocks | least share, in 30 blocks | in 120 | median repayment | its p99 in 120 blocks |
 | --- | ---: | ---: | ---: | ---: |
@@ -71,8 +75,10 @@ A model of the peak's pools, turns and choices gave the same range, and compared
 | 36, likewise | 0.89 | not run | 13 | not run |
 | **96, likewise** | 1.00 | 1.00 | 13 | 92 |
 
-Only a wait that reaches the operator's next turn helps, since the remainder then goes into a full lot. So an operator with ample coins, whose credit has lately reached a full lot, holds the remainder for up to 96 blocks. Any other waits 6, as before.
+Only a wait that reaches the operator's next turn helps, since the remainder then goes into a full lot. So while the bridge pays half a lot a block or more, and for 96 blocks after, an operator with ample coins redeems with no less than a full lot. Otherwise it waits 6, as before.
 A short run therefore ends with more credit unclaimed. In the model a run of 400 blocks still had a share of 0.999.
+
+**The first rule was wrong.** It held back only what an operator's own full lot had left over, and a real run of 20 blocks had a share of 0.934. A real turn [ends at one lot](idle-credit.md), and many end short of it, which the model lacked.
 
 ## Why `quay-alone` costs operators more
 
