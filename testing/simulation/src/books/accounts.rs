@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bitcoin::{Amount, OutPoint, Txid};
 use params::KeelHeight;
 use quay_state::{
-    AccountId, Event, Request, State,
+    AccountId, Action, Event, Request, State,
     bridge::{BridgeEvent, Lot, LotStatus, Member, Reservation, SweepPlanId, WithdrawalId},
 };
 use tx_graph::{Claimant, OperatorId};
@@ -108,7 +108,7 @@ impl Accounts {
     ) -> Result<(), Violation> {
         let mut debits: Vec<_> =
             block.requests.iter().map(|(it, _)| (it.account, it.fee)).collect();
-        let kept = |request: &Request| request.fee - block.state.rules().burned_of(request);
+        let kept = |request: &Request| request.fee - burned(request, block.state.rules().fee);
         let fees = block.requests.iter().map(|(request, _)| kept(request)).sum();
         self.credit(self.sequencers[usize::from(block.proposer.0)], fees);
         self.sequencers.clone_from(&block.state.rules().sequencers);
@@ -396,4 +396,14 @@ fn is_left_to_another(state: &State, lot: &Lot, exiting_operator: OperatorId) ->
     left_at.is_some_and(|at| state.tip().since(at) > EXITING_OPERATOR_PATIENCE_BLOCKS)
         && matches!(lot.status, LotStatus::Reserved(Reservation { operator, .. })
             | LotStatus::Released { operator, .. } if operator != exiting_operator)
+}
+
+/// The part of a request's fee that nobody gets: half of the least fee for each row that it can add.
+fn burned(request: &Request, least_fee: Amount) -> Amount {
+    let rows = match request.action.plain() {
+        Action::PayMany { payments } => 1 + payments.len() as u64,
+        Action::Lock(_) => 3,
+        _ => 1,
+    };
+    request.fee.min(least_fee / 2 * rows)
 }
