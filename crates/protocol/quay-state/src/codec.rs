@@ -11,6 +11,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 const ALWAYS_ENCODES: &str = "the ledger's types have known lengths and encode into memory";
 /// Room for a key, an account, or what a transfer's id is taken of.
 const USUAL_BYTES: usize = 128;
+/// Room for what follows a longer run of bytes, such as the Merkle path after a block's entry.
+/// Without it, the next byte would double the buffer and copy the run again.
+const TAIL_BYTES: usize = 4096;
 
 /// Why bytes are not a value of the expected type.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -52,7 +55,12 @@ impl postcard::ser_flavors::Flavor for Appender {
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         match *bytes {
             [byte] => self.0.push(byte),
-            _ => self.0.extend_from_slice(bytes),
+            _ => {
+                if bytes.len() > TAIL_BYTES.max(self.0.capacity() - self.0.len()) {
+                    self.0.reserve(bytes.len() + TAIL_BYTES);
+                }
+                self.0.extend_from_slice(bytes);
+            }
         }
         Ok(())
     }
@@ -180,5 +188,18 @@ where
         const_hex::deserialize(from)
     } else {
         serde_bytes::deserialize(from)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_run_of_bytes_and_a_short_tail_do_not_double_the_buffer() {
+        let value = (Blob::from(vec![7; 100_000]), [[9u8; 32]; 32]);
+        let bytes = encode(&value);
+        assert_eq!(bytes, postcard::to_stdvec(&value).unwrap());
+        assert!(bytes.capacity() <= bytes.len() + TAIL_BYTES, "{}", bytes.capacity());
     }
 }
