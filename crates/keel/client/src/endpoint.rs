@@ -10,6 +10,8 @@ use tokio::time::Instant;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each byte of an answer earns it this much more time, so that a trickle can't last for ever.
 const TIME_A_BYTE: Duration = Duration::from_millis(1);
+/// The most that is allocated on a node's word for its answer's length: a full block, in hexadecimal.
+const RESERVED_BYTES_MAX: usize = 8 << 20;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Endpoint {
@@ -90,7 +92,9 @@ impl Endpoint {
                  set {COOKIE_VARIABLE}"
             )));
         }
-        let (mut answer, began) = (Vec::new(), Instant::now());
+        let announced = response.content_length().and_then(|it| usize::try_from(it).ok());
+        let room = announced.unwrap_or(0).min(limit.bytes_max).min(RESERVED_BYTES_MAX);
+        let (mut answer, began) = (Vec::with_capacity(room), Instant::now());
         while let Some(chunk) = within(limit.time, response.chunk()).await? {
             if answer.len() + chunk.len() > limit.bytes_max {
                 return Err(Error::Malformed(format!("it is over {} bytes", limit.bytes_max)));
