@@ -20,4 +20,4 @@ Signing, execution and waking are each about 20 s above their floors. Profile an
 
 ## Where it stands
 
-Sequencers send about half as many messages, which should save 8% of their CPU under load (derived, and not timed).
+In [one run of 20 blocks](../quiet-profile.md#the-peak), sequencers took 159 s. For 30 blocks that is about 215 s, and a crossing at 0.62 of 0.3.0's CPU (derived). That page has what is left to try.
