@@ -20,6 +20,18 @@
 //! Build a [`Context`] once for each [`Roster`]. Every transaction is then a [`Draft`], which knows
 //! its id, size and fee, what each key and the seal must sign, and where their signatures go.
 //! [`LotGraph`] gathers the drafts that a lot's [`Covenant`] signs ahead.
+//!
+//! # What a signer must check
+//!
+//! The crate builds transactions, and leaves these checks to its callers:
+//!
+//! - Derive every message yourself, and sign a Sweep only when you hold every lot's graph,
+//!   verified.
+//! - `planned_at` must be a block of your own chain, at most
+//!   `take_blocks - release_blocks - burial_blocks` old, since a Claim may have been maturing since
+//!   then.
+//! - `Covenant::new` accepts any keys, so judge whether they are enough.
+//! - `attach` and `attach_seal` don't verify, so check a peer's signatures first.
 
 mod bridge_script;
 mod claim_graph;
