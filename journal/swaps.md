@@ -27,7 +27,7 @@ All are reasoned.
 | The lock's timeout | A time; **a Keelchain height** | The funder's safety is the gap between two timeouts, and slow blocks would eat a gap in hours. |
 | What stops a second funding | A saved transaction; a payment key on Quay; a nonce in memory; **the terms name a coin that the funding must spend** | The secret claims every funding, and the lock pays for one. A file can be lost, and a funder with an empty account can't close a key. With the coin, all versions conflict, the claimer finds the funding with no scan, and one spend cancels them all. A maker needs a confirmed coin for each swap. |
 | How a claimer finds its locks | An indexer; **numbered payment keys** | They are proven, whole, and survive a refounding. The secret comes from the wallet's key, the terms and a random salt in the memo. From the number alone, a fork that lost a key would reuse a secret that is out. |
-| How each side finds the funding | The lock's memo, through an indexer; **a marker for each and an `OP_RETURN` in the funding** | A refund and a claim must work while Quay is down, and a refund after the lock's row has gone. It costs 175 vbytes and 660 units of dust, which is never spent. Each side knows one of the two paths, so their XOR serves both, and the data takes 77 bytes. |
+| How each side finds the funding | The lock's memo, through an indexer; **a marker for each and an `OP_RETURN` in the funding** | A refund and a claim must work while Quay is down, and a refund after the lock's row has gone. It costs 175 vbytes and 660 units of dust, which nobody can spend. Each side knows one of the two paths, so their XOR serves both, and the data takes 77 bytes. |
 | A key path for the cooperative case | MuSig2, as at Boltz; **none** | It would save about 30 vbytes, and need a nonce exchange with a party that may be gone. |
 | Fees | Anchors; **replacement** | Each transaction has one signer, who can sign it again. |
 
@@ -57,6 +57,7 @@ A claimer that has shown its secret must claim however late it is, and one that 
 | attack | result |
 | --- | --- |
 | The claimer keeps a funding that was dropped, and has it mined after its lock has returned | This is the subtle one, since a claim never expires. A funding that is not mined by its block is cancelled. A funder that has lost its disk too finds the lock through an indexer, and cancels at once. |
+| The claimer pins a funding that waits, under a large child, so that it can't be cancelled | It can spend no output of it but by showing the secret. At first it could spend its marker ([MV1](bugs/MV1-a-claimer-can-pin-the-funding.md)). |
 | The claimer shows its secret at the last moment, against the refund | The funder sees it in the mempool or a block, and has 144 blocks and the grace to unlock. |
 | The funder pays late, so that the claim would race the refund | The claimer claims only a funding that was mined in time, and first shows its secret only with 36 blocks left. |
 | The funder sees a claim that is then dropped, and waits | The claimer sends it again, with or without its disk. With its note, it does so at any depth and any height. |

@@ -50,8 +50,9 @@ export function secretOf(keys: Keys, binding: Binding): Hex {
   return keys.swapSecret(encodeBinding(binding));
 }
 
+/** Nobody can spend it, so a claimer can't pin a funding that waits. */
 export function markerScript(key: Hex): Uint8Array {
-  return taproot(hex.decode(key), commitment("swap", new Uint8Array()));
+  return taproot(unspendableKey("swap"), commitment("swap", hex.decode(key)));
 }
 
 export function claimLeaf(key: Hex, hash: Hex): Uint8Array {

@@ -3,7 +3,7 @@ import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { decide, type Funding } from "../../src/swaps/deciding.ts";
-import type { Side } from "../../src/swaps/swap.ts";
+import { markerScript, type Side } from "../../src/swaps/swap.ts";
 
 const { tips, depths, sha256 }: { tips: number[]; depths: number[]; sha256: string } = JSON.parse(
   readFileSync(new URL("../../../test/swap-decisions.json", import.meta.url), "utf8"),
@@ -33,4 +33,10 @@ test("each side of a swap decides as the command line does", () => {
           decisions.update(`"${state}" ${isFinal} ${send} ${unlocks}\n`);
         }
   assert.equal(decisions.digest("hex"), sha256);
+});
+
+test("a marker is the command line's, which nobody can spend", () => {
+  const key = "79be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798";
+  const script = "5120670d0e0c409770832d9ca7b0324706d883fe0b48ae1f07d6e4e762fea4a29939";
+  assert.equal(Buffer.from(markerScript(key)).toString("hex"), script);
 });

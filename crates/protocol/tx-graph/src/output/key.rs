@@ -28,11 +28,6 @@ impl KeyOutput {
         Self { taproot: Taproot::new(key, Some(commitment("receipt", &[]))) }
     }
 
-    /// Dust beside a swap's funding, by which the funder's key alone finds that.
-    pub fn swap_marker(key: XOnlyPublicKey) -> Self {
-        Self { taproot: Taproot::new(key, Some(commitment("swap", &[]))) }
-    }
-
     /// Spends it.
     pub fn spend(&self, coin: Coin) -> Input {
         self.taproot.spend_by_key(coin)

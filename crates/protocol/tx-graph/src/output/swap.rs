@@ -1,14 +1,14 @@
 use std::sync::Arc;
 
 use bitcoin::{
-    FeeRate, Script, TapNodeHash, Witness, XOnlyPublicKey,
+    FeeRate, Script, ScriptBuf, TapNodeHash, Witness, XOnlyPublicKey,
     absolute::LockTime,
     hashes::{Hash, sha256},
     transaction::Version,
 };
 
 use crate::{
-    Coin, Condition, Draft, Error, Leaf, Taproot,
+    Coin, Condition, Draft, Error, Leaf, Taproot, commitment,
     taproot::{join, unspendable_key},
 };
 
@@ -31,6 +31,13 @@ impl SwapOutput {
     /// much of that path.
     pub fn claim_node(key: XOnlyPublicKey, hash: [u8; 32]) -> TapNodeHash {
         claim_leaf(key, hash, None).node()
+    }
+
+    /// Where a funding leaves dust, by which `key` alone finds it. Nobody can spend that: a claimer that
+    /// could would pin a waiting funding under a large child, and keep the funder from cancelling it.
+    pub fn marker_script(key: XOnlyPublicKey) -> ScriptBuf {
+        let tree = commitment("swap", &key.serialize());
+        Taproot::new(unspendable_key("swap"), Some(tree)).script_pubkey().into()
     }
 
     /// `refund_key` can take it back in any block after `refund_height`.

@@ -59,6 +59,11 @@ impl Swapper {
     /// tries between two of those calls, one lands at most.
     #[tasks::boxed]
     pub async fn lock(&mut self, deal: Deal) -> anyhow::Result<LockId> {
+        self.lock_with(deal, rand::random()).await
+    }
+
+    /// Two slots must never share a `salt`, or one secret could unlock both.
+    pub(super) async fn lock_with(&mut self, deal: Deal, salt: u64) -> anyhow::Result<LockId> {
         let Deal { quay_amount, keelchain_amount: amount, confirmations, refund_key, coin, .. } =
             deal;
         ensure!(
@@ -71,7 +76,7 @@ impl Swapper {
             "a swap waits for 1 to {CONFIRMATIONS_MAX} confirmations"
         );
         let tip = self.bridge.keelchain.tip().await?.height;
-        let (refund_height, salt) = (Terms::refund_height_from(tip, confirmations), rand::random());
+        let refund_height = Terms::refund_height_from(tip, confirmations);
         let terms = Terms {
             amount,
             refund_height,

@@ -133,7 +133,7 @@ impl Swapper {
     }
 
     /// A note knows more than the ledgers do, so a swap that has one stays as it is.
-    fn take_up(&mut self, swap: Option<Swap>) {
+    pub(super) fn take_up(&mut self, swap: Option<Swap>) {
         if let Some(swap) = swap {
             self.swaps.entry(swap.id()).or_insert(swap);
         }

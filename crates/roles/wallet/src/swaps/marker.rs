@@ -1,6 +1,6 @@
 //! What a funding leaves on Keelchain, so that each side's words alone find it while Quay is down. No I/O.
 //!
-//! After the swap's own output comes dust to an address of each side's that is never spent, and then an
+//! After the swap's own output comes dust to an address of each side's that nobody can spend, and then an
 //! `OP_RETURN` with a [`Record`].
 
 use bitcoin::{
@@ -116,7 +116,9 @@ impl Swap {
 
 #[cfg(test)]
 mod tests {
-    use bitcoin::{OutPoint, TxIn, Txid, absolute::LockTime, transaction::Version};
+    use bitcoin::{FeeRate, OutPoint, TxIn, Txid, absolute::LockTime, transaction::Version};
+    use keel_client::{Client, Controls};
+    use tx_graph::{Coin, Draft, Taproot, commitment};
 
     use super::*;
     use crate::Keys;
@@ -128,6 +130,37 @@ mod tests {
             input: vec![TxIn { previous_output: swap.coin, ..TxIn::default() }],
             output: swap.funding_outputs().into(),
         }
+    }
+
+    /// A large child of a funding that waits would make its cancellation dearer than the wallet's cap.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_markers_key_cant_spend_it() {
+        let node = keelchain::Node::start(keelchain::Config::for_tests()).unwrap();
+        let (keelchain, controls) =
+            (Client::new(node.rpc_url()), Controls::new(node.control_url()));
+        let keys = Keys::from_mnemonic(&Keys::new_mnemonic());
+        let (key, value) = (keys.descriptor.key(), Amount::ONE_BTC);
+        let can_spend = async |script_pubkey: &ScriptBuf, path: &Taproot| {
+            let output = TxOut { value, script_pubkey: script_pubkey.clone() };
+            let outpoint = controls.fund(&[output]).await.unwrap()[0];
+            let input = path.spend_by_key(Coin { outpoint, value });
+            let child =
+                Draft::emptying(vec![input], &keys.script(), FeeRate::from_sat_per_vb_u32(9));
+            let child = child.unwrap().sign(keys.keypair().unwrap()).unwrap().finish().unwrap();
+            keelchain.send(&child).await.is_ok()
+        };
+        let trees = [&[][..], &key.serialize()].map(|data| Some(commitment("swap", data)));
+        for path in trees.into_iter().chain([None]).map(|tree| Taproot::new(key, tree)) {
+            assert!(can_spend(&path.script_pubkey().into(), &path).await, "the control");
+            assert!(!can_spend(&marker_script(key), &path).await);
+        }
+    }
+
+    #[test]
+    fn a_marker_is_the_typescript_clients() {
+        let key = "79be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798";
+        let script = "5120670d0e0c409770832d9ca7b0324706d883fe0b48ae1f07d6e4e762fea4a29939";
+        assert_eq!(marker_script(key.parse().unwrap()).to_hex_string(), script);
     }
 
     #[test]

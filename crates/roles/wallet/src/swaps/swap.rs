@@ -3,7 +3,7 @@
 use bitcoin::{Amount, OutPoint, ScriptBuf, TapNodeHash, XOnlyPublicKey, key::Keypair};
 use quay_state::{Digest, Lock, LockId, Secret};
 use serde::{Deserialize, Serialize};
-use tx_graph::output::{KeyOutput, SwapOutput};
+use tx_graph::output::SwapOutput;
 
 use super::terms::{Binding, Terms};
 
@@ -59,7 +59,7 @@ pub(super) fn secret_of(keypair: &Keypair, binding: Binding) -> Secret {
 
 /// Where a funding leaves dust for `key`'s wallet to find it by.
 pub(super) fn marker_script(key: XOnlyPublicKey) -> ScriptBuf {
-    KeyOutput::swap_marker(key).script_pubkey().into()
+    SwapOutput::marker_script(key)
 }
 
 impl Swap {

@@ -1,11 +1,11 @@
 //! A taker's order: getting a maker's price, and beginning the swap once however often it is asked.
 
 use anyhow::{Context, ensure};
-use bitcoin::{Amount, OutPoint};
-use quay_state::{Digest, LockId};
+use bitcoin::{Amount, OutPoint, secp256k1::rand};
+use quay_state::{Digest, Lock, LockId};
 use serde::{Deserialize, Serialize};
 
-use super::{Deal, Direction, MakerClient, Swapper};
+use super::{Deal, Direction, MakerClient, Swapper, deciding::LockSight, swap::Swap, terms::Terms};
 use crate::{Error, coins};
 
 /// A maker's funding costs under half of this at the normal rate.
@@ -42,8 +42,8 @@ pub struct TooDear(pub Amount);
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Begun {
-    /// It may have made a lock in this slot.
-    Slot(u64),
+    /// It may have made a lock in this slot. Each of its tries there has this salt.
+    Slot { slot: u64, salt: u64 },
     /// It may have agreed to fund this lock, with this coin.
     Lock(LockId, OutPoint),
 }
@@ -52,6 +52,13 @@ type Agree<'a> = &'a (dyn Fn(&Deal) -> anyhow::Result<()> + Sync);
 
 fn note_name(order: Digest) -> String {
     format!("order-{order}")
+}
+
+/// Whether the lock in an order's slot is that order's swap. Another order may have filled the slot, and a
+/// lock that has returned has swapped nothing.
+fn is_swap_of(lock: &Lock, salt: u64) -> bool {
+    Terms::of(lock).is_some_and(|terms| terms.salt == salt)
+        && LockSight::of(Some(lock)) != LockSight::Returned
 }
 
 impl Order {
@@ -84,7 +91,11 @@ impl Swapper {
         };
         self.bridge.quay.refresh().await.context("can't reach Quay")?;
         let slot = self.find_locks().await?;
-        let earlier = self.locked_before(&note, slot, order.amount).await?;
+        let (earlier, salt) = match self.notes.read(&note)? {
+            Some(Begun::Slot { slot: tried, salt }) if tried == slot => (None, salt),
+            Some(Begun::Slot { slot, salt }) => (self.resume(slot, salt).await?, rand::random()),
+            _ => (None, rand::random()),
+        };
         let lock = match earlier {
             Some(lock) => lock,
             None => {
@@ -99,8 +110,8 @@ impl Swapper {
                     coin: quote.coin.context("the maker names no coin")?,
                 };
                 agree(&deal)?;
-                self.notes.save(&note, &Begun::Slot(slot))?;
-                self.lock(deal).await?
+                self.notes.save(&note, &Begun::Slot { slot, salt })?;
+                self.lock_with(deal, salt).await?
             }
         };
         Ok(Taken { lock, is_resumed: earlier.is_some(), refusal: maker.fund(lock).await.err() })
@@ -111,21 +122,13 @@ impl Swapper {
         self.notes.remove(&note_name(name));
     }
 
-    /// The lock that an earlier try at a swap out has made, in a slot before `free_slot`.
-    async fn locked_before(
-        &self,
-        note: &str,
-        free_slot: u64,
-        amount: Amount,
-    ) -> anyhow::Result<Option<LockId>> {
-        let lock = match self.notes.read(note)? {
-            Some(Begun::Slot(slot)) if slot < free_slot => self.locks_in_slots(slot, 1).await?[0],
-            _ => None,
-        };
-        // Another order may have filled that slot, and a lock that has returned since is over.
-        let rows = self.bridge.read_locks(lock.as_slice()).await?;
-        let is_own = rows.iter().flatten().any(|row| row.terms.amount == amount);
-        Ok(lock.filter(|lock| is_own && self.has(*lock)))
+    /// Takes up the lock that an earlier try at a swap out has made, even if its swap has since been made.
+    async fn resume(&mut self, slot: u64, salt: u64) -> anyhow::Result<Option<LockId>> {
+        let Some(&Some(id)) = self.locks_in_slots(slot, 1).await?.first() else { return Ok(None) };
+        let row = self.bridge.read_locks(&[id]).await?.pop().flatten();
+        let Some(lock) = row.filter(|lock| is_swap_of(lock, salt)) else { return Ok(None) };
+        self.take_up(Swap::to_claim(id, &lock, self.keys.keypair()?));
+        Ok(Some(id))
     }
 
     /// Also says whether an earlier call began it.
@@ -173,5 +176,39 @@ impl Swapper {
             "nothing was sent: the maker named an earlier swap"
         );
         Ok((lock, false))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quay_state::{AccountId, Expiry, LockState, LockTerms, Secret, Timeout};
+
+    use super::*;
+    use crate::Keys;
+
+    #[test]
+    fn an_order_knows_its_lock_from_one_of_the_same_amount_and_after_its_swap_is_made() {
+        let key = Keys::from_mnemonic(&Keys::new_mnemonic()).descriptor.key();
+        let (amount, to, secret) = (Amount::ONE_BTC, AccountId([1; 32]), Secret([2; 32]));
+        let terms = Terms {
+            amount,
+            refund_height: 1_000,
+            confirmations: 4,
+            claim_key: key,
+            refund_key: key,
+            coin: OutPoint::null(),
+            salt: 7,
+        };
+        let (timeout, memo) = (Timeout::TimeS(Expiry::LATEST), terms.to_string());
+        let terms = LockTerms { to, amount, hash: secret.hash(), timeout, memo };
+        for (state, salt, is_own) in [
+            (LockState::Open, 7, true),
+            (LockState::Open, 8, false),
+            (LockState::Unlocked { secret, time_ms: 0 }, 7, true),
+            (LockState::Returned { declined: false, time_ms: 0 }, 7, false),
+        ] {
+            let lock = Lock { payer: to, terms: terms.clone(), is_inherited: false, state };
+            assert_eq!(is_swap_of(&lock, salt), is_own, "{state:?} with salt {salt}");
+        }
     }
 }
