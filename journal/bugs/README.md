@@ -19,7 +19,7 @@ component | open | in all
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 20
 [TypeScript client](#typescript-client) | 0 | 60
-[Wallet](#wallet) | 0 | 83
+[Wallet](#wallet) | 0 | 85
 [Wallet service](#wallet-service) | 0 | 71
 [Watcher](#watcher) | 2 | 5
 [Web app](#web-app) | 0 | 27
@@ -795,6 +795,8 @@ component | open | in all
 - [JL5](JL5-a-strangers-lock-never-ends.md): A stranger's lock can keep `swap finish` running, or fill a maker
 - [K12](K12-escape-needs-a-bump.md): Above 40 times normal fees no Escape started, since no command bumped its transactions
 - [K41](K41-dropped-deposit.md): A deposit made with `--no-wait` or on the web is not sent again if Keelchain drops it
+- [MV1](MV1-a-claimer-can-pin-the-funding.md): A swap's claimer can pin the funding by its marker, and take it once the lock has returned
+- [MV2](MV2-a-retried-swap-is-made-twice-or-never.md): A swap out that is asked for again can be made twice, or never
 - [N111](N111-reclaim-stops-looking.md): `ferry wallet reclaim` misses a withdrawal behind 10,000 newer ones
 - [N114](N114-padded-witness-burns-coins.md): One lying sequencer could make `reclaim --fee-rate` give nearly all of its user's coins to miners
 - [N115](N115-good-void-replaced.md): `reclaim --fee-rate` paid 2 coins to replace a good Void with an older one
