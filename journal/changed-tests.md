@@ -917,24 +917,8 @@ An independent review read every change to an existing test from `f72f98c4` to `
 | `a_payment_that_gets_ahead_of_its_cancellation_…` | The cancellation pays the payment's change address, which must be the wallet's. It paid the one address. | As strict |
 | The tests of outside signers, in Rust, Python and the browser | They sign for, and expect, fresh addresses. | As strict |
 | The API's fuzzer, in `fuzz_hooks.py` | It writes 5.0 as 5 within lists too, since `pay_many` has amounts in one. | As strict, but that the one named exception now covers lists: no fuzzed call sends 5.0 there. A schema takes both for the same number, so no invalid case becomes valid. The checks, seed and count are unchanged. Read, not run |
-| `a_call_that_is_not_allowed_or_not_sound_pays_nothing` | It counts the three paths of locks. | Not yet |
-| The browser's refund with Quay down | It waits for two announcements, since a devnet now begins with one. | Not yet |
-| `after_a_fork_by_six_what_the_other_side_paid_is_charged_back` | The kept side's withdrawals ask for no deadline. Its operator has stopped and reports no coins, so Quay rightly refuses one. The assertions are the same. | Not yet |
-| `turn_watch_tests` | The requests that a leader keeps waiting are in the voter's own stream, since it now complains only of that. A new test has a peer's, and allows half a second more for its copy. | Not yet |
-| `nor_do_three_that_share_out_the_leaders`, `a_cheat_that_hides_requests_from_leaders_shortens_few_turns_…` | One test replaces both. No turn at all may be cut short, and its leaders take what the voter streams. | Not yet |
-| `on_starved_machines_a_leader_whose_blocks_take_a_second_…` | `simulated::starved` replaces it, with twelve sequencers and blocks of up to 1.5 s. | Not yet |
-| The four tests of swaps in `wallet/swaps/mod.rs` | `settle` took one round after one node showed the locks ended, and asserted that every side had ended. It now takes rounds until they have, and no round may say `lost`. It lets funders unlock before it mines past the timeout, and a side with a new disk searches until the search is whole. The halt's test takes rounds as soon as Quay restarts. The refund is 72 blocks later, as in the product. | Not yet |
-| `both_directions_end_once_though_each_process_is_killed_and_each_disk_is_lost`, and the guide to locks and swaps | The first repeats `swap finish` until the dead maker is paid, where one unlock had 3 s. The guide's blocks take 2 s, not 0.5 s, since a funder has 24 blocks to agree. | Not yet |
-| `a_wiped_leader_does_not_contradict_its_own_proposal`, and its control with the rejoin rule blinded | The wiped leader has no links to the three dead machines, as on real links. With them it waited minutes for a block on about one seed in twelve, and then proposed nothing in either twin. The assertions and times are the same. | Not yet |
-| The simulation's `unspent_credit`, in `--hard-times` | It demanded a claim of any lot of 2 coins that the credit covered, which holds only of a vault with no large lots. Gathering now makes such lots, and seeds 41 and 161 failed though their operators did as documented. Once the vault has a lot that is larger than the credit and than any that a seed draws, lots of under an eighth of the credit are excused. **Looser** in that case alone. | Not yet |
-| The simulation's `busy_lot` | A run doesn't end while a lot is kept for the cheat that had it cut. Seeds 7102188 and 7102368 of `--reporting` ended during those 18 blocks, and reported the lot as closed to honest operators. The check of closed lots is unchanged, and now comes after the hold. | Not yet |
-| `a_deposit_and_a_payout_show_from_the_mempool_on_…` | It mines by hand until the advance and the mined Payout have shown. It had to catch each within five blocks of 500 ms. The assertions are the same. | Not yet |
-| `business::faults`, `a_long_list_says_…` | Their withdrawals give `--max-fee`. After 12 blocks with no buried Payout the fee rises sevenfold, so Quay rightly refused one that had been quoted just before. | Not yet |
-| `sequencers_on_backups_wait_for_a_block_…` | It waits until the light operator has a block that no backup has. It took that for granted after 2 s. | Not yet |
-| `the_sweeps_operator_is_replaced_within_the_plan_…` | The spoiler runs from the start. Restarted as one, it could miss heartbeats and not be chosen. The test has 8 cores in place of 2. | Not yet |
-| `a_rolling_restart_costs_no_plan_…` | It reads the listing at the newest height, and has 4 cores in place of 2. | Not yet |
-| The simulation's slices of seeds, and `the_books_follow_each_way_that_a_lock_ends` | One seed in eight also makes 12 locks, and the first slice must reach an unlock and a return. No named regression seed is among them. The audit's test checks the world's solvency and invariants at its end, not after each block, so that the audit is what finds a planted bug. | Not yet |
-| `operator-gone` and `deposit-rush`, and any run that has no fault or only kills single members | Their files are unchanged. Once only repaid claims' stakes are awaited, the harness [mines those blocks](operator-cpu.md#the-drain) as fast as Quay sees them. The blocks, the limits and the audit are the same. | Not yet |
+| The simulation's `busy_lot` | A run doesn't end while a lot is kept for the cheat that had it cut. Seeds 7102188 and 7102368 of `--reporting` ended during those 18 blocks, and reported the lot as closed to honest operators. The check of closed lots is unchanged, and now comes after the hold. | An independent review: as strict. The hold ends by its height, and the run's own limit still bounds the wait |
+| `operator-gone` and `deposit-rush`, and any run that has no fault or only kills single members | Their files are unchanged. Once only repaid claims' stakes are awaited, the harness [mines those blocks](operator-cpu.md#the-drain) as fast as Quay sees them. The blocks, the limits and the audit are the same. | An independent review: **looser** in timing alone. An idle Quay, and a member that has come back, are watched for less time. It begins only once every fault, request and crossing has ended |
 | `a_call_that_is_not_allowed_or_not_sound_pays_nothing` | It counts the three paths of locks. | An independent review: as strict. With the path of swaps it counts four more |
 | The browser's refund with Quay down | It waits for two announcements, since a devnet now begins with one. | An independent review: as strict. The first announcement alone would have ended the wait too soon |
 | `after_a_fork_by_six_what_the_other_side_paid_is_charged_back` | The kept side's withdrawals ask for no deadline. Its operator has stopped and reports no coins, so Quay rightly refuses one. The assertions are the same. | An independent review: as strict about the charge-back. No withdrawal with a deadline is now open on the kept side |
@@ -961,7 +945,6 @@ An independent review read every other change to an existing test, scenario, che
 | `invoice-is-paid-twice.patch` | It follows a new return type. | The same bug |
 | The second checker's `no room` | No sound operator may have reported enough, where the poorest was asked. | Stricter, and tested both ways. Like the audit, it excuses every refusal once each reporter has met a fault. Unlike the audit, it takes an operator that leaves later as gone already |
 | `.config/nextest.toml` | Since `f7564643` it has only the two groups of cores above. | **Looser** for those two. It has no new retry, filter or longer timeout |
-| The harness's drain | It mines ahead while only repaid claims' stakes wait. | The audit's rules and the drain's limit in blocks are the same. **Looser** in that an idle Quay is watched for less time, and no longer at a steady pace. Of runs with faults, only those that kill operators for good are hurried |
 | `every_deadline_is_kept_in_a_long_overload_…` | It plays four more sizes of wallet. | Stricter |
 | The simulation's deadlines, with `--reporting` | Want of coins excuses nothing in a run with no fault. | Stricter |
 | The simulation's books | They asked Quay's `burned_of` what a fee burns, where they had halved it themselves. | Looser, and made strict again: they work it out themselves |
@@ -969,3 +952,5 @@ An independent review read every other change to an existing test, scenario, che
 | `every_version_stays_equal_to_a_plain_map_…` | It expects writes in the order of their places. | As exact |
 | `pins.txt` | It gains locks, `holders_needed`, `largest` and a table of shares. A replica's own reader of outcomes changes. | As strict. No released variant moved |
 | `a_leader_beats_until_…`, `simulated::frontier`, `long_runs`, and the crew's vetoer | They follow a new field or constructor. | The same |
+| `what_is_left_after_a_full_lot_waits_…` | `on_a_busy_bridge_less_than_a_full_lot_waits_…` replaces it, with more batches. | As exact, for the new rule |
+| `small_lots_are_claimed_once_the_trickle_ends` | Its withdrawals are four times as large, so that it fails without saving up. | Stricter |
