@@ -94,3 +94,6 @@ We left it: the cost is the same three checks with 40 operators or 160, and shar
 - Not built: deriving a graph once (1.3%). The second derivation is from the mirror's own rows, which is what shows that the mirror can make a Challenge.
 - Not built: flushing no empty block (6% of an idle operator). An operator's newest block is [evidence](old-images.md) against sequencers on old disks.
 - Not built: leaving `deposits` and the links between withdrawals out of the bridge log. That is the one large step left, but the archive and the signers read those rows.
+- Not built: looking at the mempool less often once an operator's own Payouts wait in it. At five times the peak, deciding and asking are 27% of a light operator, and no scan of a table shows. By the code, each operator with a batch of its own looks every 25 ms until the block. A longer pause would notice evictions later, and needs the pinning scenarios run against it.
+
+Not run: `thousand`, 160 operators, ten million wallets, ten times the transfers at the peak, and the peak with an operator dead. Our one run of `operator-gone` was on a starved machine, and gave no verdict.
