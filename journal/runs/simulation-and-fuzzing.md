@@ -82,6 +82,31 @@ Seeds 0 to 9,999 hold 892,577 Keelchain blocks and 1,606,876 Quay blocks.
 | a lot rolled by a plan that Quay had given up | 48 | 23 |
 | a slow honest operator losing a stake | 11 | 11 |
 
+## With stakes from fees, gathering and reports of coins
+
+At dc138636, in a development build, **17 of 10,000 new seeds failed**, none with a theft, an unbacked mint or a double payment. All but the last row had `--reporting`.
+
+| seeds, from 7,100,000 on | options | failed |
+| ---: | --- | ---: |
+| 1,500 | `--hard-times` | 12 |
+| 3,000 | None | 3 |
+| 1,000 each | `--shifting`, `--replacing` | 0 |
+| 600 | `--light` | 1 |
+| 600 | `--faulty-nodes --lending` | 0 |
+| 200, and 100 | `--stuck-pool`, `--production` | 0 |
+| 2,000 | None | 1 |
+
+| how | seeds | cause |
+| --- | --- | --- |
+| A lot was closed to honest operators | 7102188, 7102368, 7109173 | The run ended while a lot was kept for the cheat that had it cut. [It now goes on](../changed-tests.md), and all three pass |
+| A withdrawal was late, with poor operators and no fault | 7100002, 7100207, 7100957, 7101445 | [MY2](../bugs/MY2-two-withdrawals-get-the-last-coins.md) and [MY1](../bugs/MY1-a-mined-part-leaves-its-coins-promised.md) |
+| One was late, with poor operators and four reorgs in seven blocks | 7106543 | It looks like [N878](../bugs/N878-late-batches-take-the-coins.md) |
+| An operator was left out of a lot, or a deposit was not swept | 7100110, 7100875, 7101489, 7101001 | They look like [N2700](../bugs/N2700-rising-fees-hold-up-a-stake-tree.md) |
+| A payment to itself was dear | 7100304, 7104045 | [MY3](../bugs/MY3-dear-payments-to-itself.md) |
+| A claim was open at the end | 7100199, 7100296, 7100749 | We traced the first. With the veto on, its operators were still being repaid, in one small lot after another |
+
+With `pay-an-outgrown-payout-again-in-the-simulation` planted, 13 of 300 of those seeds reported a withdrawal that was paid twice.
+
 ## Planted bugs
 
 `scripts/plant-bugs` at `bd66adc` caught 73 of 79. Each of the other six was then mended, planted by hand, and caught.
