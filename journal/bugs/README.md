@@ -11,15 +11,15 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 23 | 153
+[Operator](#operator) | 24 | 155
 [Replica](#replica) | 0 | 1
-[Rules](#rules) | 9 | 88
+[Rules](#rules) | 11 | 90
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
-[Signing](#signing) | 3 | 13
+[Signing](#signing) | 3 | 14
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 20
 [TypeScript client](#typescript-client) | 0 | 60
-[Wallet](#wallet) | 0 | 83
+[Wallet](#wallet) | 0 | 85
 [Wallet service](#wallet-service) | 0 | 71
 [Watcher](#watcher) | 2 | 5
 [Web app](#web-app) | 0 | 27
@@ -272,6 +272,7 @@ component | open | in all
 - [K67](K67-honest-and-able.md): The first trust row asks more of its honest operator than the brief does
 - [K68](K68-hours-need-space.md): The 2 hours were made to depend on block space and a fee ceiling, and replaced sequencers count as cheats
 - [K69](K69-nine-alone.md): The promise against nine sequencers with no operator was weakened
+- [MY3](MY3-dear-payments-to-itself.md): An operator's payment to itself can cost more than the simulation's books allow
 - [N2406](N2406-late-after-a-replacement-and-reorgs.md): On a bridge with one or two lanes, repeated reorgs can make a withdrawal late
 - [N540](N540-offers-in-every-lane.md): If every lane holds a batch of which no honest operator can afford any part, a cheat's offers for them keep the queue waiting
 - [N68](N68-outage-vetoes-honest-claims.md): With the veto on, an operator that missed blocks which no sequencer or operator still holds vetoes honest claims until its owner consents
@@ -339,6 +340,7 @@ component | open | in all
 - [M5](M5-newcomer-without-stakes.md): One operator with no stake outputs blocks the fourth replacement of a sequencer
 - [M6](M6-a-lot-it-cant-claim.md): With the veto on, a lot that a leaver signed but can't claim held its bond for good
 - [M7](M7-gone-with-a-stake.md): A leaver is gone while a stake of its own is still locked
+- [MO1](MO1-returning-attester-drops-its-state.md): An attester that comes back from an outage drops its whole state, and then downloads it again
 - [N105](N105-joiner-asks-for-no-vouch.md): An operator that leaves `operators` out of its configuration can ask no founder to vouch, and so can stay in quarantine
 - [N120](N120-tiny-lots-cost-operators.md): While no migration is signed, tiny lots make operators give stake outputs without end
 - [N1201](N1201-a-split-node-drops-a-saved-release.md): A Keelchain node that has split off makes an operator forget a saved Release
@@ -434,6 +436,8 @@ component | open | in all
 - [K13](K13-overload.md): Past its capacity, Quay accepts withdrawals that are then late, and leaves requests unanswered for over 30 seconds
 - [K39](K39-growth.md): Quay's state, and indexers' tables, grow for good
 - [K57](K57-veto-and-absence.md): With the veto on, absent operators hold up deposits
+- [MY1](MY1-a-mined-part-leaves-its-coins-promised.md): The coins of a mined partial Payout count as unspent until its operator reports again
+- [MY2](MY2-two-withdrawals-get-the-last-coins.md): A batch with no deadline can take coins that Quay has just promised to a withdrawal with one
 - [N2302](N2302-replaced-keys-and-old-addresses.md): Replaced sequencers keep their hold on old addresses
 - [N2700](N2700-rising-fees-hold-up-a-stake-tree.md): With the veto on, fees that keep rising leave an honest operator out of new lots
 - [N601](N601-fork-and-27-operators.md): Six sequencers and 27 operators can rob the vault, though an honest operator is running
@@ -626,6 +630,7 @@ component | open | in all
 - [K37](K37-handshakes-and-replays.md): Strangers can take every place for handshakes, and an overheard call can be replayed to the limiter
 - [LD6](LD6-no-estimate-no-deposits.md): With no fee estimate and full blocks, no deposit is minted
 - [LD8](LD8-lone-operator-a-block-behind.md): With slow blocks, one block's lag at the only live operator stops every deposit
+- [MX3](MX3-strikes-for-awaiting-an-attestation.md): Attesters that withhold can have honest light operators struck, and left out of plans for hours
 - [N2802](N2802-a-lost-node-passes-for-lag.md): A signer that has lost its Keelchain node is waited for as if it only lagged
 - [N700](N700-a-block-behind.md): A member whose Keelchain node stayed a block behind was suspended, and did nothing
 - [O8](O8-early-take-of-a-rotated-key.md): One sequencer sends a rotated key's lot to the retired wallet
@@ -790,6 +795,8 @@ component | open | in all
 - [JL5](JL5-a-strangers-lock-never-ends.md): A stranger's lock can keep `swap finish` running, or fill a maker
 - [K12](K12-escape-needs-a-bump.md): Above 40 times normal fees no Escape started, since no command bumped its transactions
 - [K41](K41-dropped-deposit.md): A deposit made with `--no-wait` or on the web is not sent again if Keelchain drops it
+- [MV1](MV1-a-claimer-can-pin-the-funding.md): A swap's claimer can pin the funding by its marker, and take it once the lock has returned
+- [MV2](MV2-a-retried-swap-is-made-twice-or-never.md): A swap out that is asked for again can be made twice, or never
 - [N111](N111-reclaim-stops-looking.md): `ferry wallet reclaim` misses a withdrawal behind 10,000 newer ones
 - [N114](N114-padded-witness-burns-coins.md): One lying sequencer could make `reclaim --fee-rate` give nearly all of its user's coins to miners
 - [N115](N115-good-void-replaced.md): `reclaim --fee-rate` paid 2 coins to replace a good Void with an older one
