@@ -187,9 +187,28 @@ The loss of power is no longer what stops Quay: the bare quorum confirmed about 
 
 The question: with [the turn watch](../turn-watch.md), does a bare quorum that is short of CPU keep its leaders, and does Quay then refuse nothing? The simulator has no load of withdrawals and no real loss of power, and one machine can't hold the load. So it takes the same nine.
 
+One run on seed 9104, with the turn watch and a draft of [the cure for a leader that vanishes after voting](../bugs/N800-a-backlog-too-large-for-any-turn.md#a-leader-that-vanishes-after-voting). The first region's hosts were cut off and lost power at block 30.6, so no connection was reset.
+The machines had BBR, but not the shipped setting for idle connections. **It met every limit and broke no promise. It still failed, because one host's disk of 8 GiB filled** at block 66, long after the load, and stopped its two sequencers.
+
+| | before | now | limit |
+| --- | ---: | ---: | ---: |
+| Longest stall, s | 3.1 | 1.7 | |
+| Requests refused | 6,346 | 0 | 0 |
+| Withdrawals paid | 207,732 | 213,156 | at least 210,000 |
+| A deposit's wait, p99, in blocks | 9 | 8 | 10 |
+| A withdrawal's | 7 | 4 | 4 |
+
+No sequencer complained of a leader, and none set a budget. Confirmation took 0.6 s at the median, and 4.0 s at p99. The busiest moment of each host took 6.7 to 7.9 of its 8 cores.
+After the loss of power, all 30 other operators fetched the whole state, and most did so twice. Operators used 4,662 s of CPU, three times the sequencers'.
+
 ## A sequencer on each of twelve machines
 
 **The question that one machine can't answer:** how many transfers a second does Quay confirm when each sequencer has 8 cores? Twelve sequencers at 140,000 a second would need over 60 cores.
 The users and the operators take a machine each, so it needs fourteen.
 
 [A sequencer's stages](../sequencer-stages.md) has the three runs. 84,000 a second passed, and 105,000 did not.
+
+### At twice the capacity
+
+**The question that one machine can't answer:** does Quay keep 90% of its work at twice its capacity, through faults, and answer every request within 10 s? On one machine the users share the sequencers' cores, so the overload starves what offers it.
+Sequencers of 4 cores are the largest whose capacity one machine of users can double. So it takes twelve of those, one more for the operators, and 8 cores for the users.
