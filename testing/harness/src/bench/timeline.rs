@@ -73,7 +73,7 @@ async fn columns(stage: &BenchStage, users: &Users, block: u32) -> Vec<(String, 
     let own = [
         ("block", block.into()),
         // If this grows, it is the load generator that can't keep up.
-        ("harness_late_ms", late.as_millis() as u64),
+        ("harness_late_ms", users.take_late_ms().max(late.as_millis() as u64)),
         ("users_keelchain_height", users.tip().0.into()),
         ("users_open_calls", requests as u64),
         ("users_open_deposits", deposits as u64),

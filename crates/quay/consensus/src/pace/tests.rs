@@ -155,3 +155,36 @@ fn fetches_wait_while_more_links_are_busy_than_cheats_explain() {
     peers[..4].iter().for_each(|peer| pacer.answered(*peer, Duration::from_secs(10)));
     assert_eq!([&peers[1..], &peers].map(|linked| pacer.fetch_stretch(linked, at(30))), [1, 40]);
 }
+
+/// A node in view 5 of a long turn of seat 0's, which has voted there. The seats below `vanished` have sent
+/// no echo for a second.
+fn after_a_loss(vanished: u16) -> (Pacer, SystemTime) {
+    let began = SystemTime::UNIX_EPOCH;
+    let mut pacer = Pacer::new(Timing::new(Duration::from_secs(30)), Seat(11), 12, 9);
+    pacer.enter(View::new(5), Seat(0), true, began);
+    pacer.endorsed(Seat(0), View::new(5));
+    pacer.called(began);
+    (vanished..11).for_each(|seat| pacer.answered(Seat(seat), Duration::ZERO));
+    (pacer, began + Duration::from_secs(1))
+}
+
+#[test]
+fn a_vanished_leaders_view_is_given_up_unless_its_block_has_come() {
+    let gives_up = |vanished, has_block| {
+        let (mut pacer, now) = after_a_loss(vanished);
+        pacer.has_lost_its_leader(has_block, now)
+    };
+    assert!(gives_up(3, false) && !gives_up(3, true));
+    assert!(!gives_up(0, false) && !gives_up(4, false));
+}
+
+#[test]
+fn one_recent_skip_ends_a_bare_quorums_turn_at_once_and_no_other_quorums() {
+    let gives_up = |vanished, skipped_view| {
+        let (mut pacer, now) = after_a_loss(vanished);
+        pacer.skipped(Seat(7), View::new(skipped_view));
+        pacer.stays_split(now)
+    };
+    assert!(gives_up(3, 5) && gives_up(3, 2));
+    assert!(!gives_up(3, 0) && !gives_up(2, 5) && !gives_up(4, 5));
+}

@@ -58,6 +58,8 @@ pub(super) struct Users {
     strangers: AtomicU64,
     /// Requests that no wallet was rich enough for.
     unfunded: AtomicU64,
+    /// The longest that an arrival has waited to be started, since that was last asked.
+    late_ms: AtomicU64,
     lateness: records::Lateness,
     purse: Purse,
     user_view: RwLock<UserView>,
@@ -92,6 +94,11 @@ impl Users {
     /// How many requests were left out because no wallet could afford them.
     pub fn unfunded(&self) -> u64 {
         self.unfunded.load(Ordering::Relaxed)
+    }
+
+    /// The longest that an arrival has waited to be started, since the last call.
+    pub fn take_late_ms(&self) -> u64 {
+        self.late_ms.swap(0, Ordering::Relaxed)
     }
 
     /// Each side of each transfer that was confirmed, in a run with a crowd.

@@ -1,7 +1,8 @@
 //! Starts the users, and offers each arrival when it is due.
 
 use std::{
-    sync::{Arc, atomic::AtomicU64},
+    sync::Arc,
+    sync::atomic::{AtomicU64, Ordering},
     time::Duration,
 };
 
@@ -19,10 +20,16 @@ use super::{
     deposits::Payment,
     records::{self, Intent, UserView},
 };
-use crate::{bench::stage::BenchStage, bridge::Wallets};
+use crate::{
+    bench::{clock::now_ms, stage::BenchStage},
+    bridge::Wallets,
+};
 
 /// Past this many unanswered requests the next ones wait here. Their waits still count.
 const ERRANDS_MAX: usize = 250_000;
+/// Arrivals that are already due are started by a task of their own, this many at a time. One task that
+/// started them all would fall behind a heavy load while most cores were idle.
+const BURST_MAX: usize = 256;
 const CROWDED_PAUSE: Duration = Duration::from_millis(5);
 
 impl Users {
@@ -42,6 +49,7 @@ impl Users {
             nonces: accounts.iter().map(|_| AtomicU64::new(0)).collect(),
             strangers: AtomicU64::new(0),
             unfunded: AtomicU64::new(0),
+            late_ms: AtomicU64::new(0),
             lateness: records::Lateness::new(&scenario),
             scenario,
             purse: demand::purse(),
@@ -75,13 +83,9 @@ impl Users {
     }
 
     async fn offer(self: Arc<Self>, stream: Stream, coins: Vec<Coin>) {
-        let (arrivals, stream) = (stream.clone(), Arc::new(stream));
+        let (mut arrivals, stream) = (stream.clone().peekable(), Arc::new(stream));
         let mut coins = coins.into_iter();
-        for arrival in arrivals {
-            self.clock.wait_until(arrival.block).await;
-            while self.errands.len() > ERRANDS_MAX {
-                tokio::time::sleep(CROWDED_PAUSE).await;
-            }
+        let mut with_payment = |arrival: Arrival| {
             let amount = stream.deposit_amount(&arrival, self.settings());
             let payment = amount.and_then(|amount| {
                 let fast = arrival.is_among(stream.phase.fast);
@@ -89,7 +93,27 @@ impl Users {
                 let is_old = !arrival.is_among(1.0 - stream.phase.old_addresses);
                 Some(Payment { funding: coins.next()?, amount, fast, is_old })
             });
-            self.errands.spawn(self.clone().act(stream.clone(), arrival, payment));
+            (arrival, payment)
+        };
+        while let Some(first) = arrivals.next() {
+            let due_ms = self.clock.ms_at(first.block);
+            self.clock.wait_until(first.block).await;
+            while self.errands.len() > ERRANDS_MAX {
+                tokio::time::sleep(CROWDED_PAUSE).await;
+            }
+            let now = self.clock.now();
+            let also_due = std::iter::from_fn(|| arrivals.next_if(|next| next.block <= now));
+            let burst = [first].into_iter().chain(also_due).take(BURST_MAX);
+            let burst = Vec::from_iter(burst.map(&mut with_payment));
+            // They count as unanswered from now, or this loop could run far ahead of their tasks.
+            let tokens = Vec::from_iter(burst.iter().map(|_| self.errands.token()));
+            let (users, stream) = (self.clone(), stream.clone());
+            self.errands.spawn(async move {
+                users.late_ms.fetch_max(now_ms().saturating_sub(due_ms), Ordering::Relaxed);
+                for ((arrival, payment), _token) in burst.into_iter().zip(tokens) {
+                    users.errands.spawn(users.clone().act(stream.clone(), arrival, payment));
+                }
+            });
             tokio::task::consume_budget().await;
         }
     }
