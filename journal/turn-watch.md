@@ -39,11 +39,25 @@ In the seeded simulator, with twelve sequencers, turns of 30 s and clients that 
 
 | the second, third and fourth leaders | first rule | this rule |
 | --- | ---: | ---: |
-| Make empty blocks | 3.3 | 3.8 |
+| Make empty blocks | 3.4 | 3.8 |
 | Take a trickle, and pad their blocks | 3.3 | 3.9 |
+| Sit on each block for 1.15 s | 3.6 | 3.9 |
+| Say that a block takes them a second to execute | 3.3 | 3.6 |
+| Censor what only one sequencer was given | 3.3 | 4.0 |
+| The same, and sit on each block | 3.6 | 4.3 |
+| Take a third of one sequencer's 1,400 a second | 3.3 | 4.0 |
 | Make empty blocks, over round trips of 80 to 240 ms | 5.3 | 5.4 |
 
-The half second is the price of copying: in those tests most sequencers have no request of their own when the first censor begins.
+So copying costs 0.3 to 0.7 s, since most sequencers have no request of their own when the first censor begins. Our first draft took 0.3 s more, because an idle peer reported a request up to a second late. A peer now reports within 250 ms, and the wait is dated back by as much.
+
+| honest turns that are lost | first rule | without the quorum's pace | without the count from a quorum's reports | this rule |
+| --- | ---: | ---: | ---: | ---: |
+| Three cheats hide their streams from the leader | At least 1 | Not run | Not run | 0 |
+| A bare quorum far apart, whose blocks take 0.5 s, and 1.5 s at one voter | 1 in 15 s | 0 | 0 | 0 |
+| The same, with 0.1 s and 1 s | 0 | 0 | 0 | 0 |
+
+So the simulator shows RS1 only faintly, and can't say what either of those two parts gains alone. Its signature checks take no time, and it offers 100 transfers a second. We had guessed that the last row would fail under the first rule, and dropped its test when it didn't.
+[On nine real machines](runs/several-machines.md#with-the-turn-watch), the first rule ended five or six turns in a row, and under this one no sequencer complained.
 
 ## Options that lost
 

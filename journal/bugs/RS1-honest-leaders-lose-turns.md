@@ -2,7 +2,7 @@
 
 Component: sequencer and consensus
 Status: fixed
-Tests: `a_bare_quorum_that_waits_for_one_slow_voter_ends_no_honest_turn`, `nor_does_one_in_which_all_are_slow`, `a_wait_counts_only_once_a_quorum_holds_the_request`, `and_three_that_say_that_blocks_take_them_a_second_to_execute`
+Tests: `a_bare_quorum_that_is_short_of_cpu_ends_no_honest_turn`, `a_wait_counts_only_once_a_quorum_holds_the_request`, `and_three_that_say_that_blocks_take_them_a_second_to_execute`
 
 ## How it showed
 
@@ -22,3 +22,4 @@ A voter allowed twice its own slowest execution. That was not enough: in the sec
 ## Fix
 
 A wait [counts only once a quorum holds the request](../turn-watch.md#the-rule), and the patience follows the slowest voter that a quorum needs. Cheats can move neither.
+[On nine machines](../runs/several-machines.md#with-the-turn-watch), no sequencer then complained, and nothing was refused.

@@ -212,3 +212,17 @@ The users and the operators take a machine each, so it needs fourteen.
 
 **The question that one machine can't answer:** does Quay keep 90% of its work at twice its capacity, through faults, and answer every request within 10 s? On one machine the users share the sequencers' cores, so the overload starves what offers it.
 Sequencers of 4 cores are the largest whose capacity one machine of users can double. So it takes twelve of those, one more for the operators, and 8 cores for the users.
+
+These are `twelve-machines.toml` with `--load`, and the overloaded runs have 25 blocks. In those with faults, the leader was killed every 14 s and started 6 s later. There were no cheats, and only transfers. Each row is one run, with the turn watch.
+
+| a sequencer's cores | offered a second | faults | confirmed a second | slowest verdict, s | the users |
+| ---: | ---: | --- | ---: | ---: | --- |
+| 4 | 56,000 | | Not measured | 7.3 | Late. Their host took 46% of the time that they wanted, and was replaced |
+| 4 | 56,000 | | 56,000, with a growing backlog | 2.3 | |
+| 4 | 112,000 | | 56,000 | 4.8 | On time |
+| 4 | 112,000 | 3 | About 57,000 | **12.9** | About 10 s late |
+| 2 | 35,000 | | 34,000 | 2.9 | |
+| 2 | 70,000 | 3 | About 34,000 | **31.8**, which **broke promise 3** 11,553 times | About 20 s late |
+
+**Quay kept all of its work, and with no faults answered within 5 s. The runs with faults don't settle the 10 s.** A wait counts from when a request was due, and the users' one task that starts requests fell behind.
+At most 163,000 requests were ever open, which is under 5 s of work, and the last was started 10 or 20 s after the load should have ended. No honest turn was lost. The timeline hid the lateness, and both [are mended](../changed-tests.md).

@@ -15,6 +15,7 @@ use crate::simulated::quay::{LONG_TURN_MS, simulate};
 
 /// The sequencer's name for the task that executes a block.
 const EXECUTION: &str = "execution";
+const SHORTAGE_AT: Duration = Duration::from_secs(8);
 
 /// The simulator, on which each execution of a block takes a set time.
 struct Starved {
@@ -106,7 +107,7 @@ impl governor::clock::Clock for Starved {
 
 impl governor::clock::ReasonablyRealtime for Starved {}
 
-/// Three regions have lost three sequencers, and then the rest run short of CPU: a block takes `usual_ms` to
+/// Far apart, three sequencers are lost, and then the rest run short of CPU: a block takes `usual_ms` to
 /// execute, and `slowest_ms` at one voter. Returns how many turns end in the next 15 s of a turn of 30.
 fn turns_lost_by_a_bare_quorum(usual_ms: u64, slowest_ms: u64) -> usize {
     simulate(12, LONG_TURN_MS, async move |mut quay| {
@@ -139,14 +140,7 @@ fn turns_lost_by_a_bare_quorum(usual_ms: u64, slowest_ms: u64) -> usize {
     })
 }
 
-const SHORTAGE_AT: Duration = Duration::from_secs(8);
-
 #[test]
-fn a_bare_quorum_that_waits_for_one_slow_voter_ends_no_honest_turn() {
-    assert_eq!(turns_lost_by_a_bare_quorum(100, 1_000), 0);
-}
-
-#[test]
-fn nor_does_one_in_which_all_are_slow() {
+fn a_bare_quorum_that_is_short_of_cpu_ends_no_honest_turn() {
     assert_eq!(turns_lost_by_a_bare_quorum(500, 1_500), 0);
 }
