@@ -11,7 +11,7 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 24 | 155
+[Operator](#operator) | 25 | 156
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 11 | 90
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
@@ -272,6 +272,7 @@ component | open | in all
 - [K67](K67-honest-and-able.md): The first trust row asks more of its honest operator than the brief does
 - [K68](K68-hours-need-space.md): The 2 hours were made to depend on block space and a fee ceiling, and replaced sequencers count as cheats
 - [K69](K69-nine-alone.md): The promise against nine sequencers with no operator was weakened
+- [MR1](MR1-every-operator-becomes-full.md): When the operators on duty are lost together, every other one fetches the whole state
 - [MY3](MY3-dear-payments-to-itself.md): An operator's payment to itself can cost more than the simulation's books allow
 - [N2406](N2406-late-after-a-replacement-and-reorgs.md): On a bridge with one or two lanes, repeated reorgs can make a withdrawal late
 - [N540](N540-offers-in-every-lane.md): If every lane holds a batch of which no honest operator can afford any part, a cheat's offers for them keep the queue waiting
