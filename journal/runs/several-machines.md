@@ -187,9 +187,42 @@ The loss of power is no longer what stops Quay: the bare quorum confirmed about 
 
 The question: with [the turn watch](../turn-watch.md), does a bare quorum that is short of CPU keep its leaders, and does Quay then refuse nothing? The simulator has no load of withdrawals and no real loss of power, and one machine can't hold the load. So it takes the same nine.
 
+One run on seed 9104, with the turn watch and a draft of [the cure for a leader that vanishes after voting](../bugs/N800-a-backlog-too-large-for-any-turn.md#a-leader-that-vanishes-after-voting). The first region's hosts were cut off and lost power at block 30.6, so no connection was reset.
+The machines had BBR, but not the shipped setting for idle connections. **It met every limit and broke no promise. It still failed, because one host's disk of 8 GiB filled** at block 66, long after the load, and stopped its two sequencers.
+
+| | before | now | limit |
+| --- | ---: | ---: | ---: |
+| Longest stall, s | 3.1 | 1.7 | |
+| Requests refused | 6,346 | 0 | 0 |
+| Withdrawals paid | 207,732 | 213,156 | at least 210,000 |
+| A deposit's wait, p99, in blocks | 9 | 8 | 10 |
+| A withdrawal's | 7 | 4 | 4 |
+
+No sequencer complained of a leader, and none set a budget. Confirmation took 0.6 s at the median, and 4.0 s at p99. The busiest moment of each host took 6.7 to 7.9 of its 8 cores.
+After the loss of power, all 30 other operators fetched the whole state, and most did so twice. Operators used 4,662 s of CPU, three times the sequencers'.
+
 ## A sequencer on each of twelve machines
 
 **The question that one machine can't answer:** how many transfers a second does Quay confirm when each sequencer has 8 cores? Twelve sequencers at 140,000 a second would need over 60 cores.
 The users and the operators take a machine each, so it needs fourteen.
 
 [A sequencer's stages](../sequencer-stages.md) has the three runs. 84,000 a second passed, and 105,000 did not.
+
+### At twice the capacity
+
+**The question that one machine can't answer:** does Quay keep 90% of its work at twice its capacity, through faults, and answer every request within 10 s? On one machine the users share the sequencers' cores, so the overload starves what offers it.
+Sequencers of 4 cores are the largest whose capacity one machine of users can double. So it takes twelve of those, one more for the operators, and 8 cores for the users.
+
+These are `twelve-machines.toml` with `--load`, and the overloaded runs have 25 blocks. In those with faults, the leader was killed every 14 s and started 6 s later. There were no cheats, and only transfers. Each row is one run, with the turn watch.
+
+| a sequencer's cores | offered a second | faults | confirmed a second | slowest verdict, s | the users |
+| ---: | ---: | --- | ---: | ---: | --- |
+| 4 | 56,000 | | Not measured | 7.3 | Late. Their host took 46% of the time that they wanted, and was replaced |
+| 4 | 56,000 | | 56,000, with a growing backlog | 2.3 | |
+| 4 | 112,000 | | 56,000 | 4.8 | On time |
+| 4 | 112,000 | 3 | About 57,000 | **12.9** | About 10 s late |
+| 2 | 35,000 | | 34,000 | 2.9 | |
+| 2 | 70,000 | 3 | About 34,000 | **31.8**, which **broke promise 3** 11,553 times | About 20 s late |
+
+**Quay kept all of its work, and with no faults answered within 5 s. The runs with faults don't settle the 10 s.** A wait counts from when a request was due, and the users' one task that starts requests fell behind.
+At most 163,000 requests were ever open, which is under 5 s of work, and the last was started 10 or 20 s after the load should have ended. No honest turn was lost. The timeline hid the lateness, and both [are mended](../changed-tests.md).
