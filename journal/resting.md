@@ -77,6 +77,26 @@ In the simulator, `simulated::resting::` confirms a transfer within 200 ms at ea
 | Rests of 15 s, and no questions about rules | 22 | 16 | 1.38% | 0.55% |
 | No questions about handovers | 23 | 14 | 1.18% | 0.44% |
 
+### Again, at 569fc87e
+
+The released 0.3.0 ran beside it, on a machine that was overloaded again, with a load average of 138 and CPU stolen by its host. Both builds took about twice the CPU above, so only the ratios count. These are 170 s of rest, after the first block, and traffic includes calls to Keelchain.
+
+| | 0.3.0 | 569fc87e | times less | aim |
+| --- | ---: | ---: | ---: | --- |
+| A sequencer's writes, kB/s | 210 | 23.2 | 9.1 | 10: **missed** |
+| An operator's | 80 | 6.8 | 11.8 | 10 |
+| A sequencer's traffic, kB/s | 52.5 | 15.5 | 3.4 | 3 |
+| An operator's | 12.8 | 6.7 | 1.9 | 3: **missed** |
+| A sequencer's share of a core | 5.97% | 3.03% | 2.0 | 3: **missed** |
+| An operator's | 2.05% | 0.91% | 2.2 | 3: **missed** |
+
+An earlier 350 s gave much the same ratios. While the load was near 300, sequencers listed each other and rested less, and saved only a third of the CPU.
+
+A sequencer still wakes 130 to 150 times a second, against 320, and an operator 65, against 130. At a hundredth of the peak, a profile of ac41d7b0 had 35 to 42% of their CPU in the kernel, mostly switching tasks, and no function of ours over 3%.
+So the aim needs fewer timers. The sequencer's largest is the dialler's 25 ms, which runs though every link is up. The rest are many polls of 250 or 500 ms: catching up, handovers, tending, rules, and in an operator, shares, dealing and announcements.
+
+In 30 s of two operators, calls to Keelchain were 1.5 and 6.2 kB/s, and all else was 0.9. We didn't find which calls, or why an operator's traffic is twice that of the first run.
+
 ## What went wrong
 
 - **We first rested for 10 s**, and a sequencer's writes fell only 7.5 times. Each turn skips to a new file of the engine's cache, which costs about two blocks' writes however few blocks it has. The rest also ended a heartbeat early, which made a fourth block in each turn.

@@ -85,3 +85,16 @@ Its upkeep rose from 0.94 to 1.69, most of it in the last 170 blocks, when nearl
 
 - We expected the saved fees to raise the profit. But a claim also frees a stake output, so the vault now has more lots, and their stakes take about what the claims did.
 - We meant the rule to end as soon as no batch was open. Every operator would then have claimed its small lots in each lull.
+
+## At the real pace
+
+`scenarios/real-pace.toml` has 12 sequencers, 40 operators and 10-minute blocks. Fourteen blocks are the fewest that see a Payout repaid, so only the first has withdrawals that earn a claim.
+Over its 7 blocks of load, at ac41d7b0 and with a mean load average of 247, each node took:
+
+| | % of a core | peak MiB | kB/s in | kB/s out | kB/s written |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Sequencer | 2.5 | 221 | 12.4 | 18.2 | 97 |
+| Operator | 1.0 | 153 | 10.2 | 6.2 | 60 |
+| Watcher | 0.15 | 46 | 1.5 | 0.2 | 0.3 |
+
+Its audit's verdict is not recorded yet.
