@@ -201,6 +201,10 @@ The machines had BBR, but not the shipped setting for idle connections. **It met
 No sequencer complained of a leader, and none set a budget. Confirmation took 0.6 s at the median, and 4.0 s at p99. The busiest moment of each host took 6.7 to 7.9 of its 8 cores.
 After the loss of power, all 30 other operators fetched the whole state, and most did so twice. Operators used 4,662 s of CPU, three times the sequencers'.
 
+### With a returning operator that stays full
+
+The question: does the release's code pass `as-deployed` outright, now that an operator which returns keeps its state? It takes the same nine.
+
 ## A sequencer on each of twelve machines
 
 **The question that one machine can't answer:** how many transfers a second does Quay confirm when each sequencer has 8 cores? Twelve sequencers at 140,000 a second would need over 60 cores.
@@ -226,3 +230,7 @@ These are `twelve-machines.toml` with `--load`, and the overloaded runs have 25 
 
 **Quay kept all of its work, and with no faults answered within 5 s. The runs with faults don't settle the 10 s.** A wait counts from when a request was due, and the users' one task that starts requests fell behind.
 At most 163,000 requests were ever open, which is under 5 s of work, and the last was started 10 or 20 s after the load should have ended. No honest turn was lost. The timeline hid the lateness, and both [are mended](../changed-tests.md).
+
+### With users that are on time
+
+The question: with the users mended, is every request answered within 10 s at twice the capacity, through faults? It takes the same fourteen machines.
