@@ -5,7 +5,7 @@ Status: open
 Tests: none holds the stall to 1.5 s. The simulator's `pace` tests hold it to 2 s.
 
 The longest stalls are cured. It stays open because shorter ones and refusals remain: [run again](../runs/several-machines.md#nine-machines-again), nine machines stalled for 4.3 s and refused 38,095 requests.
-[With request streams](../runs/several-machines.md#with-request-streams), two runs stalled for 3.5 and 3.1 s, and refused 18,392 and 6,346, after [RS1](RS1-honest-leaders-lose-turns.md). [With that fixed](../runs/several-machines.md#with-the-turn-watch), one stalled for 1.7 s and refused nothing.
+[With request streams](../runs/several-machines.md#with-request-streams), two runs stalled for 3.5 and 3.1 s, and refused 18,392 and 6,346, after [RS1](RS1-honest-leaders-lose-turns.md). [With that fixed](../runs/several-machines.md#with-the-turn-watch), three stalled for 1.4 to 1.7 s. Two refused nothing, and one refused 25,635 withdrawals.
 
 ## How it showed
 

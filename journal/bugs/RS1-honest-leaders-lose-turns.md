@@ -22,4 +22,4 @@ A voter allowed twice its own slowest execution. That was not enough: in the sec
 ## Fix
 
 A wait [counts only once a quorum holds the request](../turn-watch.md#the-rule), and the patience follows the slowest voter that a quorum needs. Cheats can move neither.
-[On nine machines](../runs/several-machines.md#with-the-turn-watch), no sequencer then complained, and nothing was refused.
+[On nine machines](../runs/several-machines.md#with-the-turn-watch), no sequencer then complained of a leader or set a budget, in three runs.

@@ -205,6 +205,22 @@ After the loss of power, all 30 other operators fetched the whole state, and mos
 
 The question: does the release's code pass `as-deployed` outright, now that an operator which returns keeps its state? It takes the same nine.
 
+Two runs at `f0d63063` on seed 9105, on other machines than the last, with both shipped settings for TCP and the power cut at block 32. **No promise broke, but neither passed.**
+In the first, the same host's disk filled again, after the load. For the second, one of its sequencers moved to the region's other host, and nothing else changed.
+
+| | first | second | limit |
+| --- | ---: | ---: | ---: |
+| Longest stall, s | 1.4 | 1.6 | |
+| Requests refused | **25,635** | 0 | 0 |
+| Withdrawals paid | **187,513** | 213,148 | at least 210,000 |
+| A deposit's wait, p99, in blocks | 9 | 9 | 10 |
+| A withdrawal's | **6** | **5** | 4 |
+| Confirmation's median and p99, s | 0.4, 5.4 | 0.4, 3.6 | |
+| Operators' CPU, s | 4,690, with a longer drain | 2,162 | |
+
+In neither did a sequencer complain of a leader, or set a budget. The first run's refusals were all of withdrawals, so they were probably the state's own "no room". That was not traced. Its two slowest machines lost over a fifth of the time that they wanted to their hosts.
+The 30 surviving operators again [fetched the whole state](../bugs/MR1-every-operator-becomes-full.md), twice in the first run and once in the second. Our guess is that this costs the block that withdrawals now miss, since hosts used up to 7.8 of their 8 cores.
+
 ## A sequencer on each of twelve machines
 
 **The question that one machine can't answer:** how many transfers a second does Quay confirm when each sequencer has 8 cores? Twelve sequencers at 140,000 a second would need over 60 cores.
@@ -234,3 +250,12 @@ At most 163,000 requests were ever open, which is under 5 s of work, and the las
 ### With users that are on time
 
 The question: with the users mended, is every request answered within 10 s at twice the capacity, through faults? It takes the same fourteen machines.
+
+Two runs at `f0d63063`, with 2 cores for each sequencer and the same seeds and faults, but on other machines.
+
+| offered a second | faults | confirmed a second | slowest verdict, s | longest stall, s | the users were late by |
+| ---: | --- | ---: | ---: | ---: | --- |
+| 35,000 | | 35,000 | 0.9 | 0.5 | 9 ms |
+| 70,000 | 3 | 52,000 | 4.5 | 2.9 | 53 ms |
+
+**Every request was answered within 5 s, but this was only about 1.3 times the capacity.** These machines, or this build, carried half as much again as the last. So twice the capacity with faults is still not shown.
