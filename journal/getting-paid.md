@@ -74,13 +74,39 @@ Triggers queue each event in the transaction of its change, so no path can forge
 
 ## What was measured
 
-The aim is 1,000 invoices a second with 100,000 customers and a million invoices, and no call's p99 over 100 ms. **Only the rate was shown.** `scripts/bench-wallet-service` had one run, on a development build and a 32-core machine whose load rose from 90 to 350. It was stopped before it printed the times of each call.
+The aim is 1,000 invoices a second with 100,000 customers and a million invoices, and no call's p99 over 100 ms. **Every call meets it but the two that wait for a block of Quay.**
+These are three runs of `scripts/bench-wallet-service` at `ac41d7b0`, on a release build and a quiet 32-core EPYC. Signing up the customers took 60 to 63 s, the database reached 653 MiB, and the service 545 MiB.
 
-| | |
-| --- | --- |
-| Signing up 100,000 customers | 84 s |
-| Making a million invoices, with 128 calls at a time | 348 s, or 2,878 a second. The median was 29 ms, and the p99 232 ms. |
-| A checkout at a phone's width, from the date of a payment's block on Quay | 188 ms, in one run of the browser test |
+| | a second | median, ms | p99, ms |
+| --- | --- | --- | --- |
+| A million invoices, 128 at a time | 5,957, 5,386, 5,641 | 19, 21, 20 | 44, 51, 48 |
+| Invoices at a fixed rate, beside the calls below | 1,000 | 6.1, 7.1, 5.3 | 25, 28, 22 |
 
-An invoice's first link and a customer's first address each wait for a block of Quay, so we expect those two to miss 100 ms on any machine.
-The seeded test of faults passed on seeds 0 to 5.
+Each cell is the worst p99 of the three runs, in ms. A call was made 100 times, or for 3 s.
+
+| | small, TypeScript | small, Python | large, TypeScript | large, Python | large and loaded, TypeScript |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Make an invoice | 6.4 | 4.3 | 9.7 | 6.6 | 33 |
+| The longest invoice | 9.0 | 5.0 | 9.0 | 7.0 | 28 |
+| Get an invoice | 4.9 | 2.1 | 6.2 | 2.8 | 5.4 |
+| Invoices by key | 8.4 | 4.0 | 8.6 | 4.7 | 16 |
+| A page of invoices | 19 | 25 | 23 | 37 | 27 |
+| **An invoice's first link** | **110** | **107** | **105** | **111** | **110** |
+| A checkout, again | 8.9 | | 9.3 | | 9.6 |
+| Refund an invoice | 9.6 | 5.2 | 8.9 | 3.2 | 22 |
+| A Quay address | 13 | 10 | 11 | 8.9 | 18 |
+| **A new fast address** | **113** | **110** | **122** | **118** | **163** |
+| Deposits by customer | 8.8 | 4.0 | 5.6 | 3.0 | 7.6 |
+| A page of deposits | 9.6 | 3.6 | 6.6 | 3.7 | 9.6 |
+| Refund a deposit | 6.6 | 2.7 | 5.6 | 4.7 | 4.7 |
+| A quote | 17 | 15 | 15 | 15 | 18 |
+| An unsigned payout | 6.6 | 5.3 | 8.4 | 4.8 | 8.0 |
+| Reclaim | 5.8 | 3.0 | 7.9 | 3.9 | 19 |
+| Status | 8.8 | | 5.5 | | 8.9 |
+| Metrics | 7.7 | | 4.6 | | 6.8 |
+
+**100 ms is the wrong aim for those two.** An address must be [labelled on Quay before it is shown](#its-address-on-keelchain), or a restored copy would credit its deposit to nobody. So each call takes one confirmation.
+Their medians were 53 to 62 ms at every size, which is the 50 ms between blocks and a few of the service's. The slowest of about 55 calls took two or three blocks.
+Twelve sequencers at the peak confirm in 220 ms at the median, so no service could meet 100 there. Showing the same address again waits for nothing.
+
+A checkout at a phone's width showed a payment 188 ms after its block's date, in one run of the browser test. The seeded test of faults passed on seeds 0 to 5.

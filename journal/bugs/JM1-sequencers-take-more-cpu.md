@@ -1,4 +1,4 @@
-# JM1: Sequencers take about 60% more CPU at the peak than in 0.3.0, which undoes most of what light operators save
+# JM1: Sequencers take more CPU at the peak than in 0.3.0, so a crossing misses its target
 
 Component: sequencer and consensus
 Status: open
@@ -20,4 +20,4 @@ Signing, execution and waking are each about 20 s above their floors. Profile an
 
 ## Where it stands
 
-In [one run of 20 blocks](../quiet-profile.md#the-peak), sequencers took 159 s. For 30 blocks that is about 215 s, and a crossing at 0.62 of 0.3.0's CPU (derived). That page has what is left to try.
+[Timed in turn](../runs/crossing-cost-under-rules-5.md#the-peak-cut-to-30-blocks), sequencers take 228 s against 198, and a crossing 0.62 of 0.3.0's CPU. [The profile](../quiet-profile.md#what-is-left-to-try) has what is left to try.

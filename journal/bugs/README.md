@@ -537,7 +537,7 @@ component | open | in all
 
 **Open**
 
-- [JM1](JM1-sequencers-take-more-cpu.md): Sequencers take about 60% more CPU at the peak than in 0.3.0, which undoes most of what light operators save
+- [JM1](JM1-sequencers-take-more-cpu.md): Sequencers take more CPU at the peak than in 0.3.0, so a crossing misses its target
 - [N2102](N2102-policies-are-shed.md): Overload also sheds changes of policy and closings of keys
 - [N800](N800-a-backlog-too-large-for-any-turn.md): Far apart, one lost turn in a run of withdrawals stalls Quay for several more
 - [U20](U20-no-block-after-a-power-cut.md): No block came for 45 s after every node was killed
