@@ -11,15 +11,15 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 25 | 156
+[Operator](#operator) | 26 | 157
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 11 | 90
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
-[Signing](#signing) | 3 | 14
+[Signing](#signing) | 4 | 15
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 20
 [TypeScript client](#typescript-client) | 0 | 60
-[Wallet](#wallet) | 0 | 85
+[Wallet](#wallet) | 2 | 87
 [Wallet service](#wallet-service) | 0 | 71
 [Watcher](#watcher) | 2 | 5
 [Web app](#web-app) | 0 | 27
@@ -273,6 +273,7 @@ component | open | in all
 - [K68](K68-hours-need-space.md): The 2 hours were made to depend on block space and a fee ceiling, and replaced sequencers count as cheats
 - [K69](K69-nine-alone.md): The promise against nine sequencers with no operator was weakened
 - [MR1](MR1-every-operator-becomes-full.md): When the operators on duty are lost together, every other one fetches the whole state
+- [MU2](MU2-late-on-a-starved-machine.md): `overtaken` and `outflow-one-away` paid late on a starved machine
 - [MY3](MY3-dear-payments-to-itself.md): An operator's payment to itself can cost more than the simulation's books allow
 - [N2406](N2406-late-after-a-replacement-and-reorgs.md): On a bridge with one or two lanes, repeated reorgs can make a withdrawal late
 - [N540](N540-offers-in-every-lane.md): If every lane holds a batch of which no honest operator can afford any part, a cheat's offers for them keep the queue waiting
@@ -618,6 +619,7 @@ component | open | in all
 
 - [A1](A1-crypto-bigints-advisory.md): The seal's arithmetic uses a library that has a timing advisory
 - [LD4](LD4-old-address-needs-more-than-a-quorum.md): After a sequencer is replaced, older deposit addresses need more than a quorum
+- [MU3](MU3-blips-left-a-member-out.md): `blips` left a sound member out for 22 blocks on a starved machine
 - [U36](U36-one-block-behind-is-suspended.md): One block behind is listed as a spoiler
 
 **Not a bug**
@@ -783,6 +785,11 @@ component | open | in all
 - [WW4](WW4-a-dropped-payment-shows-as-sent.md): A dropped payment shows as sent
 
 ## Wallet
+
+**Open**
+
+- [MU1](MU1-killed-after-its-result-pays-again.md): A command that is killed after it has printed its result pays again when repeated
+- [MU4](MU4-old-release-calls-a-wallet-damaged.md): Release 0.3.0 calls a wallet file damaged once this release has used it
 
 **Fixed**
 
