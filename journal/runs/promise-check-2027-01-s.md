@@ -2,7 +2,7 @@
 
 An independent test recorded what clients sent and were told, on the unchanged release programs, after the round's last fixes. Its clients and its checker share no code with the project.
 In those records no coin was lost or paid twice, no operator was repaid twice or for nothing, and no balance or proof was wrong.
-Of the 156 rows of [the list](../../docs/reference/promises.md), 67 held, 56 held in the part that was checked, 3 broke and 30 were not checked. Rows C1 to C5 are the changelog's claims.
+Of the 156 rows of [the list](../../docs/reference/promises.md), 70 held, 53 held in the part that was checked, 3 broke and 30 were not checked. Rows C1 to C5 are the changelog's claims.
 
 A verdict covers only these runs:
 
@@ -30,6 +30,7 @@ Fifteen shorter experiments each had a bridge of their own. They showed the fixe
 | `liars-and-reorgs` | Passed. Three of 10 sequencers cheated in every way, and the longest of 822 withdrawals took 11 blocks. |
 | `last-watcher` | Passed. A lone watcher that had lost its disk challenged 150 false claims at tenfold fees, with Quay down, and 23 blocks to spare. |
 | `captured-in-a-storm` | Passed. All 12 sequencers sealed 300 false claims, and two honest operators vetoed them with 35 blocks to spare. |
+| `every-cheat` | Passed, at full size, with 65 nodes. Three sequencers and 39 operators cheated, through 5-block reorgs and tenfold fees. None of 390 false claims was repaid, and the longest of 2,486 withdrawals took 10 blocks. |
 
 ## What went wrong in the test
 
@@ -46,10 +47,10 @@ The checker was tried on spoilt copies of [an earlier record](independent-test-r
 | P1 | held | 0 of 5,450 |  |
 | P2 | held | 0 of 3,793 |  |
 | P3 | held | 7 of 22,322 | Nothing was lost or paid twice, and none was late under the row's conditions. The failed checks are of withdrawals that were late with no quorum. For six, the checker counted blocks in which every node was off. The seventh took 14 blocks, around a handover and a power cut |
-| P4 | held in part | 0 of 2,380 | No operator cheated in these records |
+| P4 | held | 0 of 2,380 | Cheating operators were in the scenarios only |
 | P5 | held | 0 of 307,121 |  |
-| P6 | not checked |  | Needs the full size |
-| P7 | held in part |  | See `last-watcher`, with 150 false claims and not a storm |
+| P6 | not checked |  | Needs the peak's load |
+| P7 | held in part |  | In `every-cheat` and `last-watcher`, with hundreds of false claims and not a storm |
 | P8 | held |  | Reorgs of 1 to 5 came as the leader was killed, and double-spent deposits. P1 and P2 held through them |
 | P9 | held | 0 of 45 |  |
 | P10 | held | 0 of 52,951 |  |
@@ -79,7 +80,7 @@ The checker was tried on spoilt copies of [an earlier record](independent-test-r
 | P34 | held | 0 of 6 |  |
 | P35 | held |  | Operators were killed with Payouts out, and reclaims were followed by Voids |
 | P36 | broke | 6 of 12 | On saturated cores, withdrawals took 2 blocks at the median in five runs. In 6911 they took 1, but deposits took 8. Both checks passed in the earlier test |
-| P37 | held in part |  | See `last-watcher` |
+| P37 | held |  | In `every-cheat` |
 | P38 | held | 0 of 3,652 |  |
 | P39 | held | 0 of 42 |  |
 | P40 | held in part |  | See `captured-in-a-storm` |
@@ -104,7 +105,7 @@ The checker was tried on spoilt copies of [an earlier record](independent-test-r
 | P59 | held |  | Indexers were killed, emptied and half restored, and P52 to P57 held afterwards |
 | P60 | held in part | 0 of 3 | No fork or invalid block |
 | P61 | held | 0 of 10,535 |  |
-| P62 | broke | 8 of 15,501 | Five quotes were up to 46,000 units from the fee, as the tariff or the going rate stepped. Earlier checks saw the same. Three said that operators weren't signing when no fault was injected, but deposits had then gone unswept for 12 blocks on saturated cores |
+| P62 | broke | 8 of 15,501 | Five quotes were up to about 46,000 units from the fee, as the tariff or the going rate stepped. Earlier checks saw the same. Three said that operators weren't signing when no fault was injected, but deposits had then gone unswept for 12 blocks on saturated cores |
 | P63 | held | 0 of 166,359 |  |
 | P64 | held in part | 1 of 2 | The failed check is a 500 `internal` while PostgreSQL was down, which the reference lists. Bodies were not checked against the schema |
 | P65 | held in part |  | The Rust client met stale readers in `liars-and-reorgs`. Not TypeScript, nor the web app |
@@ -133,9 +134,9 @@ The checker was tried on spoilt copies of [an earlier record](independent-test-r
 | P88 | held | 0 of 1 |  |
 | P89 | not checked |  | Nothing was refounded |
 | P90 | not checked |  | No operator was poor |
-| P91 | held in part |  | 3 of 10 sequencers cheated in one scenario, and 5 of 6 operators in another |
-| P92 | held in part |  | See `last-watcher` |
-| P93 | not checked |  | Needs the full size |
+| P91 | held in part |  | 39 of 40 operators and 3 sequencers cheated in `every-cheat`. Nine sequencers and an operator can rob the vault, as the README says |
+| P92 | held |  | In `every-cheat` and `last-watcher` |
+| P93 | not checked |  | Needs the peak's load |
 | P94 | held in part |  | These clients were written for 0.3.0, and needed only changes that the changelog lists |
 | P95 | held in part |  | Every role's folder, an index and a service's database of 0.3.0. Not a client's storage |
 | P96 | held | 0 of 4,606 |  |
