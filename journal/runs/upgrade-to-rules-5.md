@@ -67,6 +67,7 @@ One run each. *Accepted* is `withdrawals_paid` over `withdrawals_offered`, for w
 | `blips` | 1 | **Failed**: `left_out_blocks_max` was 22, against 1 | All 2,261 | 16 | 4.7 s | 21, 69, and 400 between | 34% |
 
 `rolling` takes over half an hour, and was stopped in its drain, so **it has no verdict and no `left_out_blocks_max`**. By block 20 its restarts were over, no deposit or withdrawal was open, and 6 claims were.
+A copy with 22-second blocks in place of 90 passed on seed 1. Its `left_out_blocks_max` was 1, with no strike, and all 705 withdrawals were paid within 2 blocks. The load average fell from 159 to 1, with 15% steal. It counted 6 claims as open to the end of its drain, some 15 blocks after operators had logged their Takes, which was not traced.
 
 ## Not run
 
