@@ -71,3 +71,11 @@ On the quiet host, sequencers took 19 core-seconds a block at first and 24 at th
 | `handoff-reorgs` | 3 of 3 | The longest withdrawal took 6 blocks |
 
 On another machine, whose host took over 40% of its CPU, both forms of `bad_week` **failed** on the same commit ([U41](../bugs/U41-tests-that-fail-under-load.md)).
+
+In a later turn, with 249 s withheld, `bad-week` passed twice more (waits of 8 and 9), and twice on slow disks (9 and 9).
+
+## `deposit-rush`, and two runs with no verdict
+
+`f0d63063` passed `deposit-rush` on seeds 8405, 8415 and 8425. It refused nothing, with waits of 7 in and 2 out, confirmations' p99s of 627, 647 and 623 ms, and 11.6 to 12.6 ms a crossing.
+
+The whole `five-times-peak` (seed 8416) and `full-house` (8427) were each played once. They were cut off after 230 and 190 s, for want of time and before any report.
