@@ -97,4 +97,4 @@ Over its 7 blocks of load, at ac41d7b0 and with a mean load average of 247, each
 | Operator | 1.0 | 153 | 10.2 | 6.2 | 60 |
 | Watcher | 0.15 | 46 | 1.5 | 0.2 | 0.3 |
 
-Its audit's verdict is not recorded yet.
+It passed its audit, with 113 crossings and 2 claims repaid. No deposit waited over 7 blocks. Confirmations took 97 ms at the median and 3.1 s at the p99, on a machine whose load reached 770.
