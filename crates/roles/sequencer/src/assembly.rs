@@ -14,12 +14,13 @@ use node_runtime::{Monitor, Secret};
 use replica::Replica;
 
 use crate::block_time::BlockTime;
-use crate::catch_up::{self, CatchUp};
+use crate::catch_up::CatchUp;
 use crate::confirming::Confirming;
 use crate::executions::Executions;
 use crate::handover_gossip::{self, HandoverGossip};
 use crate::pool::Pool;
 use crate::proposer::Proposer;
+use crate::questions::{self, Asker};
 use crate::relaying::{OwnProposals, Relaying};
 use crate::reporting::{self, EvidenceFile};
 use crate::streaming::Streaming;
@@ -157,22 +158,26 @@ impl<E: Runtime> Sequencer<E> {
         };
 
         let gap_blocks = history_blocks / 4;
-        let asked = catch_up::Asked::default();
+        let asked = questions::Asked::default();
         let catch_up = CatchUp {
             context: context.child("snapshots"),
             member,
             replica: replica.clone(),
             chain: chain.clone(),
-            outbox: snapshots.0.clone(),
+            intake: intake.clone(),
             handover_gossip: handover_gossip.clone(),
-            asked: asked.clone(),
+            asker: Asker {
+                context: context.child("questions"),
+                outbox: snapshots.0.clone(),
+                asked: asked.clone(),
+            },
             gap_blocks,
             slow_tries: 0.into(),
             installed: monitor.metrics().counter("snapshots_installed", "Copies of a peer's state"),
         };
         duties.spawn("catching_up", |_| catch_up.run());
         let (served, inbox) = (handover_gossip.clone(), snapshots.1);
-        duties.spawn("serving", |context| catch_up::serve(context, served, inbox, asked));
+        duties.spawn("serving", |context| questions::serve(context, served, inbox, asked));
 
         let caught_up = (monitor.clone(), monitor.condition("caught_up"));
         let readiness =

@@ -1,108 +1,38 @@
-//! State sync: a sequencer too far behind for blocks copies its peers' state, checked against a
-//! certified header, and goes on from there.
+//! State sync: a sequencer too far behind for a [`Backfill`] of blocks copies its peers' state, checked
+//! against a certified header, and goes on from there.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, bail, ensure};
-use consensus::{Chain, Inbox, Member, Outbox, Runtime, Seat};
-use futures::StreamExt;
+use anyhow::{bail, ensure};
+use consensus::{Chain, Member, Runtime, Seat};
 use node_runtime::Counter;
-use parking_lot::Mutex;
 use quay_proof::SnapshotPiece;
-use quay_state::{QuayHeight, Subtrie, codec};
+use quay_state::{QuayHeight, Subtrie};
 use replica::{Peers, Replica, Restore};
-use tokio::sync::oneshot;
 
+use crate::backfill::Backfill;
 use crate::handover_gossip::HandoverGossip;
-use crate::messages::{Answer, Message, Question};
-use crate::{blocks, offload};
+use crate::messages::{Answer, Question};
+use crate::questions::{ANSWER_TIMEOUT, Asker, PAGE_TIMEOUT};
+use crate::{Intake, blocks, offload};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A node that knows of newer blocks and gains none for this long assumes that they are pruned.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
-/// How long a peer may take to offer a snapshot, and then over each piece.
-const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
-const PIECE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Every peer sends one at once, and all must pass a thin link within the timeout.
-const PIECE_BYTES: usize = 256 << 10;
 /// Peers keep only their last few states, so one that is further behind than this would have to supply
 /// all of its own. Its offer is taken only once [`PICKY_TRIES`] others have come to nothing.
 const FRESH_BLOCKS: u64 = 8;
 const PICKY_TRIES: u32 = 3;
-/// The pause before each question. Links drop what exceeds their rate limit.
-const QUESTION_GAP: Duration = Duration::from_millis(10);
-
-/// The one question that this node has open with each peer. No other answer is kept.
-pub(crate) type Asked = Arc<Mutex<Questions>>;
-
-#[derive(Default)]
-pub(crate) struct Questions {
-    count: u64,
-    open: BTreeMap<Seat, OpenQuestion>,
-}
-
-struct OpenQuestion {
-    number: u64,
-    answer: oneshot::Sender<Answer>,
-}
-
-/// Answers peers' questions, one at a time, and passes on the answer that [`CatchUp`] waits for.
-pub(crate) async fn serve(
-    context: impl Runtime,
-    handover_gossip: HandoverGossip,
-    mut inbox: Inbox,
-    asked: Asked,
-) {
-    while let Some((peer, message)) = inbox.next().await {
-        let (handover_gossip, asked) = (handover_gossip.clone(), asked.clone());
-        offload(&context, move || hear(&handover_gossip, &asked, peer, &message)).await;
-    }
-}
-
-fn hear(handover_gossip: &HandoverGossip, asked: &Asked, peer: Seat, message: &[u8]) {
-    match codec::decode(message) {
-        Ok(Message::Question(number, question)) => {
-            let reply = Message::Answer(number, answer(&handover_gossip.replica, peer, question));
-            handover_gossip.outbox.send(peer, codec::encode(&reply).into());
-        }
-        Ok(Message::Answer(number, answer)) => {
-            let open = &mut asked.lock().open;
-            if let Some((_, open)) =
-                open.extract_if(peer..=peer, |_, it| it.number == number).next()
-            {
-                let _too_late = open.answer.send(answer);
-            }
-        }
-        Ok(Message::Epoch(epoch)) => handover_gossip.answer(peer, epoch),
-        Ok(Message::Handovers(handovers)) => handover_gossip.hear(&handovers),
-        Err(error) => tracing::debug!(%peer, %error, "a malformed snapshot message"),
-    }
-}
-
-fn answer(replica: &Replica, peer: Seat, question: Question) -> Answer {
-    let answer = match question {
-        Question::Offer => {
-            replica.snapshot_for(blocks::index(peer)).map(Box::new).map(Answer::Offer)
-        }
-        Question::Piece { height, subtrie } => {
-            let seat = Some(blocks::index(peer));
-            replica.snapshot_piece_for(seat, height, subtrie, PIECE_BYTES).ok().map(Answer::Piece)
-        }
-    };
-    answer.unwrap_or(Answer::Unavailable)
-}
 
 pub(crate) struct CatchUp<E> {
     pub context: E,
     pub member: Member,
     pub replica: Replica,
     pub chain: Chain,
-    pub outbox: Outbox,
+    pub intake: Intake,
     pub handover_gossip: HandoverGossip,
-    pub asked: Asked,
+    pub asker: Asker<E>,
     /// Further behind than this, a snapshot is quicker than the blocks.
     pub gap_blocks: u64,
     pub installed: Counter,
@@ -117,9 +47,20 @@ impl<E: Runtime> CatchUp<E> {
         let peers = seats.iter().copied().cycle().skip(me.0.into());
         let (mut height, mut gained_at) = (0, self.context.current());
         let mut failures = 0;
+        let mut backfill = Backfill {
+            asker: &self.asker,
+            replica: &self.replica,
+            chain: &self.chain,
+            intake: &self.intake,
+            handover_gossip: &self.handover_gossip,
+            gap_blocks: self.gap_blocks,
+            peers: seats.iter().copied().filter(|seat| *seat != me).collect(),
+            failed: Vec::new(),
+        };
         for peer in peers.filter(|&peer| peer != me || seats.len() == 1) {
             loop {
                 self.context.sleep(CHECK_EVERY).await;
+                backfill.run(self.context.current() > gained_at + STUCK_AFTER / 2).await;
                 let (now, head) = (self.context.current(), self.replica.head().height().0);
                 let behind_blocks = status.borrow().tip_height.saturating_sub(head);
                 if head > height || behind_blocks == 0 {
@@ -159,7 +100,8 @@ impl<E: Runtime> CatchUp<E> {
     }
 
     async fn copy_from(&self, peer: Seat, lag_blocks_max: u64) -> anyhow::Result<QuayHeight> {
-        let Answer::Offer(offer) = self.ask(peer, Question::Offer, OFFER_TIMEOUT).await? else {
+        let Answer::Offer(offer) = self.asker.ask(peer, Question::Offer, ANSWER_TIMEOUT).await?
+        else {
             bail!("it has none");
         };
         let height = offer.header.height;
@@ -180,28 +122,6 @@ impl<E: Runtime> CatchUp<E> {
         self.installed.inc();
         Ok(height)
     }
-
-    async fn ask(
-        &self,
-        peer: Seat,
-        question: Question,
-        timeout: Duration,
-    ) -> anyhow::Result<Answer> {
-        self.context.sleep(QUESTION_GAP).await;
-        let (answer, answered) = oneshot::channel();
-        let number = {
-            let Questions { count, open } = &mut *self.asked.lock();
-            *count += 1;
-            open.insert(peer, OpenQuestion { number: *count, answer });
-            *count
-        };
-        self.outbox.send(peer, codec::encode(&Message::Question(number, question)).into());
-        tokio::select! {
-            biased;
-            () = self.context.sleep(timeout) => bail!("it doesn't answer"),
-            answer = answered => answer.context("the links are closed"),
-        }
-    }
 }
 
 /// The other sequencers, as sources of the state at `height`.
@@ -219,7 +139,7 @@ impl<E: Runtime> Peers for Holders<'_, E> {
     async fn ask(&self, peer: usize, subtrie: Subtrie) -> Option<SnapshotPiece> {
         let question = Question::Piece { height: self.height, subtrie };
         if let Ok(Answer::Piece(piece)) =
-            self.catch_up.ask(self.seats[peer], question, PIECE_TIMEOUT).await
+            self.catch_up.asker.ask(self.seats[peer], question, PAGE_TIMEOUT).await
         {
             return Some(piece);
         }

@@ -1,7 +1,7 @@
-//! What sequencers say on the channel for snapshots and handovers.
+//! What sequencers say on the channel for snapshots, missed blocks and handovers.
 
 use quay_proof::{CertifiedHeader, MAX_HANDOVERS, SnapshotPiece};
-use quay_state::{QuayHeight, Subtrie, codec};
+use quay_state::{Blob, QuayHeight, Subtrie, codec};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub(crate) enum Message {
 pub(crate) enum Question {
     Offer,
     Piece { height: QuayHeight, subtrie: Subtrie },
+    Height,
+    Runs { after: QuayHeight },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -26,4 +28,7 @@ pub(crate) enum Answer {
     Offer(Box<CertifiedHeader>),
     Piece(SnapshotPiece),
     Unavailable,
+    Height(QuayHeight),
+    /// An encoded list of runs, which is decoded only if it was asked for.
+    Runs(Blob),
 }

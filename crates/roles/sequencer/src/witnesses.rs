@@ -12,8 +12,9 @@ use axum::{Router, body::Bytes, routing::post};
 use consensus::rejoin::{Testimony, Witnesses};
 use consensus::{Epochs, Lack};
 use futures::{
-    FutureExt,
+    FutureExt, StreamExt,
     future::{self, Either},
+    stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
 use quay_client::Client;
@@ -23,7 +24,7 @@ use quay_state::bridge::{OperatorStatus, Trace};
 use quay_state::{QuayHeight, State};
 use replica::Replica;
 use tokio::runtime::Handle;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::comparison::trace_beyond;
 use crate::handover_gossip::{self, HandoverGossip};
@@ -34,6 +35,8 @@ use crate::{blocks, bridge};
 const PATIENCE: Duration = Duration::from_secs(5);
 /// How long a sequencer that has just answered may take to show that it is ready.
 const READY_PATIENCE: Duration = Duration::from_secs(1);
+/// How much longer the other members get, once enough sequencers have shown that they are running.
+const STRAGGLER_PATIENCE: Duration = Duration::from_millis(200);
 /// An operator whose newest block is this much older than a sequencer's was not following at the end.
 const LEVEL_MS: u64 = 5_000;
 
@@ -89,6 +92,11 @@ struct Held {
     head: Option<CertifiedHeader>,
 }
 
+/// Whether a sequencer has caught up, which it must have to answer a read.
+async fn is_running(sequencer: &Held) -> bool {
+    matches!(timeout(READY_PATIENCE, sequencer.client.head()).await, Ok(Ok(_)))
+}
+
 #[derive(Clone)]
 struct Members {
     shown: Shown,
@@ -126,7 +134,35 @@ pub(crate) fn members(
 }
 
 impl Members {
+    /// Peers that are running make up for every other member, so a node that finds enough of them waits
+    /// only briefly for members that are paused or cut off.
     async fn ask(self, proven: (u64, u64)) -> Testimony {
+        let by_running_peers = async {
+            let running = self.running_peers().await;
+            sleep(STRAGGLER_PATIENCE).await;
+            self.testimony(running, None)
+        };
+        tokio::select! {
+            biased;
+            testimony = self.ask_all(proven) => testimony,
+            testimony = by_running_peers => testimony,
+        }
+    }
+
+    /// The answers of enough sequencers that [are running](Self::are_running). It stays pending
+    /// while there are too few.
+    async fn running_peers(&self) -> Vec<Held> {
+        let ask = async |url| {
+            let held = self.ask_one(url).await?;
+            is_running(&held).await.then_some(held)
+        };
+        let answers = FuturesUnordered::from_iter(self.sequencer_urls().into_iter().map(ask));
+        let needed = self.peers_needed.max(1);
+        let running: Vec<_> = answers.filter_map(future::ready).take(needed).collect().await;
+        if running.len() == needed { running } else { future::pending().await }
+    }
+
+    async fn ask_all(&self, proven: (u64, u64)) -> Testimony {
         // Read first, so that a member which the owner started before consenting is asked.
         let is_excused = self.config.is_none() || self.consent.is_given();
         let (sequencers, operators, former) = tokio::join!(
@@ -135,9 +171,12 @@ impl Members {
             self.ask_each(self.operator_urls(false)),
         );
         let lack = if is_excused { None } else { self.lack(&sequencers, &operators, proven).await };
-        let answers = [sequencers, operators, former].into_iter().flatten().flatten();
+        self.testimony([sequencers, operators, former].into_iter().flatten().flatten(), lack)
+    }
+
+    fn testimony(&self, answers: impl IntoIterator<Item = Held>, lack: Option<Lack>) -> Testimony {
         let unasked = self.shown.0.lock().clone();
-        let mut heads = Vec::from_iter(answers.filter_map(|it| it.head).chain(unasked));
+        let mut heads = Vec::from_iter(answers.into_iter().filter_map(|it| it.head).chain(unasked));
         heads.sort_by_key(|head| std::cmp::Reverse(head.header.height));
         let newest = heads.iter().map(|it| blocks::finality(it.header.digest(), &it.certificate));
         Testimony { newest: newest.collect(), lack }
@@ -213,8 +252,8 @@ impl Members {
 
     /// Whether enough of them are caught up to include an honest signer of every block.
     async fn are_running(&self, sequencers: &[Option<Held>]) -> bool {
-        let reads = sequencers.iter().flatten().map(|it| timeout(READY_PATIENCE, it.client.head()));
-        future::join_all(reads).await.into_iter().flatten().flatten().count() >= self.peers_needed
+        let running = future::join_all(sequencers.iter().flatten().map(is_running)).await;
+        running.into_iter().filter(|it| *it).count() >= self.peers_needed
     }
 
     async fn ask_each(&self, urls: Vec<String>) -> Vec<Option<Held>> {
