@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use crate::certificate_gossip::CertificateGossip;
 use crate::epoch_context::EpochContext;
 use crate::evidence::CrossCheck;
-use crate::pace::{EnginePace, Pacer, Rest, Sounding, Word};
+use crate::pace::{EnginePace, Outlook, Pacer, Rest, Sounding, Word};
 use crate::rejoin::{Guard, RejoinStanding};
 use crate::scheme::LastSkip;
 use crate::{Activity, Certificate, Committee, Evidence, Runtime, Scheme, Seat, Status, Turn};
@@ -85,11 +85,12 @@ impl<R: Runtime> Observer<R> {
     }
 
     /// Fits the timeouts to the distance of a quorum, and gives up on a leader that has vanished.
-    pub fn sounded(&mut self, sounding: Sounding) {
+    pub fn sounded(&mut self, sounding: Sounding<'_>) {
         let now = self.context.current();
         let (peer, took, round_trip) = match sounding {
             Sounding::Echo { peer, took, round_trip } => (peer, took, round_trip),
             Sounding::Called => return self.pacer.called(now),
+            Sounding::Strikes { peer, counts } => return self.pacer.hear_strikes(peer, counts),
             Sounding::Word { word: Word::Wake, .. } => return self.rest.hear_wake(),
             Sounding::Word { peer, word: Word::Resting(view) } => {
                 return self.grant_rest(peer, view);
@@ -131,14 +132,14 @@ impl<R: Runtime> Observer<R> {
     }
 
     /// Looks at the links between messages, and says whether all [is calm](Pacer::is_calm).
-    pub fn look_around(&mut self) -> bool {
+    pub fn look_around(&mut self) -> Outlook {
         self.check_link_to_leader();
         self.check_split();
         let (linked, now) = (self.linked_seats(), self.context.current());
         self.fetch_pace.set_stretch(self.pacer.fetch_stretch(&linked, now), now);
         self.show_rest(now);
         self.show_vanished(now);
-        self.pacer.is_calm(now)
+        Outlook { is_calm: self.pacer.is_calm(now), strikes: self.pacer.strikes().to_vec() }
     }
 
     fn linked_seats(&mut self) -> Vec<Seat> {

@@ -25,7 +25,7 @@ use crate::closing::{Closing, ParentFirst};
 use crate::epoch_context::EpochContext;
 use crate::links::{Subchannel, VotingChannels, by_seat};
 use crate::observer::{Observer, Shared};
-use crate::pace::{EnginePace, Paced, Rest, measure_round_trips};
+use crate::pace::{EnginePace, Paced, Rest, Sounding, measure_round_trips};
 use crate::rejoin::{
     Answers, Doubt, Exchange, Guard, Haste, Inquiry, Memory, Primed, RejoinStanding, Witnesses,
 };
@@ -152,11 +152,12 @@ impl Voter {
         let gossiping = context.child("gossip").spawn(|clock| gossip.run(clock, peers));
         let observer = Arc::new(Mutex::new(observer));
         let (echoes, listener) = (by_seat(&self.epochs, echoes), observer.clone());
-        let (quorum, report) = (committee.quorum(), move |news| listener.lock().sounded(news));
+        let quorum = committee.quorum();
+        let report = move |news: Sounding| listener.lock().sounded(news);
         let asked = observer.clone();
-        let is_calm = move || asked.lock().look_around();
+        let look_around = move || asked.lock().look_around();
         let measure =
-            move |clock| measure_round_trips(clock, echoes, (quorum, rest), is_calm, report);
+            move |clock| measure_round_trips(clock, echoes, (quorum, rest), look_around, report);
         let measuring = context.child("echoes").spawn(measure);
         // A restart of all sequencers skips two turns, and dead leaders may come on top of those.
         let skips_max = NonZeroU64::MIN.saturating_add(2 * committee.seats().len() as u64);

@@ -76,6 +76,9 @@ impl SignerService {
         if let Call::Seal(approval) = call {
             self.check_funding(head.state(), approval).await?;
         }
+        if call == Call::Heartbeat {
+            self.check_keelchain_node(head.state()).await?;
+        }
         if let Some(plan) = call.plan().and_then(|id| head.state().plans.get(&id)) {
             if !matches!(call, Call::Nonces { .. }) {
                 tokio::select! {
@@ -128,6 +131,22 @@ impl SignerService {
     async fn why_unreached(&self) -> Refusal {
         tokio::time::sleep(LAG_HOLD).await;
         self.keelchain.tip().await.map_or(Refusal::Behind, |_| Refusal::Lagging)
+    }
+
+    /// Holds a heartbeat while this node lacks Quay's tip and its Keelchain node doesn't answer. Every
+    /// plan for new deposits would otherwise wait for it, until it was further behind than lag explains.
+    async fn check_keelchain_node(&self, state: &State) -> Result<(), Refusal> {
+        let mut sightings = self.feed.changes();
+        let level = async {
+            while self.feed.view().tip().is_none_or(|tip| tip.height < state.tip()) {
+                let _never_closed = sightings.changed().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = level => Ok(()),
+            tip = self.keelchain.tip() => tip.map(drop).or(Err(Refusal::Behind)),
+        }
     }
 
     async fn catch_up(&self, height: QuayHeight) -> Result<Head, Refusal> {

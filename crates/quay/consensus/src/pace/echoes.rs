@@ -2,7 +2,7 @@
 //!
 //! A view that times out can't tell a dead leader from a slow link, so timeouts that only double
 //! lose several views before they fit. An echo tells them apart in one round trip. The same channel
-//! carries the [words](Word) about resting.
+//! carries the [words](Word) about resting, and each call carries its sender's count of leaders' strikes.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
@@ -49,13 +49,23 @@ impl Echoes {
 }
 
 /// What [`measure_round_trips`] reports.
-pub(crate) enum Sounding {
+pub(crate) enum Sounding<'a> {
     /// Every peer has been called.
     Called,
     /// `peer` has answered, which `took` so long, and a quorum is now `round_trip` away.
     Echo { peer: Seat, took: Duration, round_trip: Duration },
+    /// `peer` counts these strikes, by seat.
+    Strikes { peer: Seat, counts: &'a [u8] },
     /// A word from `peer`, or with `None` from this node.
     Word { peer: Option<Seat>, word: Word },
+}
+
+/// What decides whether a call goes out, and what it says.
+pub(crate) struct Outlook {
+    /// Whether views are on time.
+    pub is_calm: bool,
+    /// This node's count of each seat's strikes.
+    pub strikes: Vec<u8>,
 }
 
 /// Calls and answers until the links close.
@@ -63,28 +73,33 @@ pub(crate) async fn measure_round_trips(
     clock: impl Clock,
     (outbox, mut inbox): (Outbox, Inbox),
     (quorum, rest): (usize, Rest),
-    is_calm: impl Fn() -> bool,
+    look_around: impl Fn() -> Outlook,
     mut report: impl FnMut(Sounding),
 ) {
     let (started, mut echoes) = (clock.current(), Echoes::default());
     let age = |now: SystemTime| now.duration_since(started).unwrap_or_default();
-    let message = |kind: u8, number: u64| [&[kind], &number.to_le_bytes()[..]].concat().into();
+    let message = |kind: u8, number: u64| [&[kind], &number.to_le_bytes()[..]].concat();
     let say = |word: Word| {
-        outbox.broadcast(match word {
-            Word::Resting(view) => message(RESTING, view.get()),
-            Word::Wake => message(WAKE, 0),
-        });
+        outbox.broadcast(
+            match word {
+                Word::Resting(view) => message(RESTING, view.get()),
+                Word::Wake => message(WAKE, 0),
+            }
+            .into(),
+        );
         Sounding::Word { peer: None, word }
     };
-    let (mut call_at, mut calm_until) = (started, started);
+    let (mut call_at, mut calm_until, mut told) = (started, started, Vec::new());
     loop {
         let heard = tokio::select! {
             biased;
             () = clock.sleep_until(call_at) => {
                 let now = clock.current();
-                if now >= calm_until || !is_calm() {
-                    outbox.broadcast(message(CALL, age(now).as_millis() as u64));
-                    calm_until = now + CALM_GAP;
+                let Outlook { is_calm, strikes } = look_around();
+                if now >= calm_until || !is_calm || strikes != told {
+                    let call = message(CALL, age(now).as_millis() as u64);
+                    outbox.broadcast([&call[..], &strikes].concat().into());
+                    (calm_until, told) = (now + CALM_GAP, strikes);
                     report(Sounding::Called);
                 } else {
                     echoes.excuse(Timing::RETRY);
@@ -100,11 +115,15 @@ pub(crate) async fn measure_round_trips(
             heard = inbox.next() => heard,
         };
         let Some((peer, bytes)) = heard else { return };
-        let Some((kind, number)) = bytes.split_first() else { continue };
-        let Ok(number) = <[u8; 8]>::try_from(number).map(u64::from_le_bytes) else { continue };
+        let Some((kind, body)) = bytes.split_first() else { continue };
+        let Some((number, counts)) = body.split_first_chunk() else { continue };
+        let number = u64::from_le_bytes(*number);
         let from_peer = |word| Sounding::Word { peer: Some(peer), word };
         match *kind {
-            CALL => outbox.send(peer, message(ECHO, number)),
+            CALL => {
+                outbox.send(peer, message(ECHO, number).into());
+                report(Sounding::Strikes { peer, counts });
+            }
             RESTING => report(from_peer(Word::Resting(View::new(number)))),
             WAKE => report(from_peer(Word::Wake)),
             _ => {

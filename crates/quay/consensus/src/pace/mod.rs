@@ -10,11 +10,12 @@ mod echoes;
 mod pacer;
 mod rest;
 mod runtime;
+mod strikes;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use clock::EnginePace;
-pub(crate) use echoes::{Sounding, measure_round_trips};
+pub(crate) use echoes::{Outlook, Sounding, measure_round_trips};
 pub(crate) use pacer::Pacer;
 pub(crate) use rest::{Rest, Word};
 pub(crate) use runtime::Paced;

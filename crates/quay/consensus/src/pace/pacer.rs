@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use commonware_consensus::types::View;
 
+use super::strikes::Strikes;
 use crate::timing::FETCH_TIMEOUT;
 use crate::{Seat, Timing};
 
@@ -14,13 +15,6 @@ const STRETCH_MAX: u32 = 16;
 /// Timeouts are halved after this many quick views in a row. A node that was behind gets a few
 /// views in a burst, which says nothing of the network.
 const QUICK_VIEWS_TO_SHRINK: u32 = 8;
-/// A leader with this many strikes (the index) is allowed one of its turns in so many, and skipped
-/// in the rest. Each number divides the next, so nodes that count its strikes differently still
-/// have turns in which they all give it a chance.
-const CYCLES_A_CHANCE: [u64; 4] = [1, 8, 32, 32];
-/// No leader is skipped for longer than about this. So with long turns none is skipped at all, and
-/// there a timeout is small beside a round.
-const PASSED_OVER_MAX: Duration = Duration::from_secs(60);
 /// While a node lacks the block that its epoch builds on, timeouts double only once in this many
 /// rounds. No timeout can save those turns, and each doubling slows the search for the block. They must
 /// still grow, in case the block is too large to fetch in time.
@@ -48,6 +42,7 @@ struct LeaderTurn {
 pub(crate) struct Pacer {
     timing: Timing,
     me: Seat,
+    sequencers: usize,
     /// How many sequencers a quorum can do without.
     spare: usize,
     view: View,
@@ -62,8 +57,7 @@ pub(crate) struct Pacer {
     /// When a quorum had voted in the view, too few of them for its block.
     split_since: Option<SystemTime>,
     turn: Option<LeaderTurn>,
-    /// For each seat: one more for a turn that it wasted, and one less for a good one.
-    strikes: Vec<usize>,
+    strikes: Strikes,
     /// The furthest view that each sequencer has voted to skip.
     skips: BTreeMap<Seat, View>,
     /// The furthest view in which each sequencer has voted for a block.
@@ -94,6 +88,7 @@ impl Pacer {
         Self {
             timing,
             me,
+            sequencers,
             spare: sequencers - quorum,
             view: View::zero(),
             entered: SystemTime::UNIX_EPOCH,
@@ -102,7 +97,7 @@ impl Pacer {
             unlinked_in: View::zero(),
             split_since: None,
             turn: None,
-            strikes: vec![0; sequencers],
+            strikes: Strikes::new(sequencers, sequencers - quorum),
             skips: BTreeMap::new(),
             endorsements: BTreeMap::new(),
             unanswered_since: vec![None; sequencers],
@@ -213,12 +208,11 @@ impl Pacer {
         let Some(LeaderTurn { leader, .. }) = self.turn else { return false };
         let gives_up = leader != self.me
             && !linked.contains(&leader)
-            && linked.len() + 1 + self.spare >= self.strikes.len()
+            && linked.len() + 1 + self.spare >= self.sequencers
             && std::mem::replace(&mut self.unlinked_in, self.view) != self.view;
         if gives_up {
             // The strike that waiting would have given it. It will be linked again before it can lead.
-            let strikes = &mut self.strikes[usize::from(leader.0)];
-            *strikes = (*strikes).max(1);
+            self.strikes.add_first(leader);
         }
         gives_up
     }
@@ -242,7 +236,7 @@ impl Pacer {
 
     /// The peers that have vanished, or none if a quorum can't do without them.
     pub fn vanished(&self, now: SystemTime) -> Vec<Seat> {
-        let seats = (0..self.strikes.len() as u16).map(Seat);
+        let seats = (0..self.sequencers as u16).map(Seat);
         let vanished = Vec::from_iter(seats.filter(|seat| self.has_vanished(*seat, now)));
         if vanished.len() <= self.spare { vanished } else { Vec::new() }
     }
@@ -283,7 +277,7 @@ impl Pacer {
         if has_block && self.has_endorsed(leader, self.view) {
             return false;
         }
-        let seats = (0..self.strikes.len() as u16).map(Seat);
+        let seats = (0..self.sequencers as u16).map(Seat);
         let heard = seats.filter(|seat| *seat != self.me && !self.has_vanished(*seat, now));
         self.linked_to(&Vec::from_iter(heard))
     }
@@ -311,12 +305,12 @@ impl Pacer {
     /// Cheats can cause it too, with slow voters. Such turns count as failed, so the timeouts grow,
     /// and at their longest the rule is off.
     pub fn stays_split(&mut self, now: SystemTime) -> bool {
-        let seats = (0..self.strikes.len() as u16).map(Seat);
+        let seats = (0..self.sequencers as u16).map(Seat);
         let endorsers =
             BTreeSet::from_iter(seats.clone().filter(|seat| self.has_endorsed(*seat, self.view)));
         let skippers =
             BTreeSet::from_iter(seats.filter(|seat| self.skips.get(seat) == Some(&self.view)));
-        let quorum = self.strikes.len() - self.spare;
+        let quorum = self.sequencers - self.spare;
         let is_split = endorsers.len() < quorum && endorsers.union(&skippers).count() >= quorum;
         !skippers.contains(&self.me)
             && self.stretch() < STRETCH_MAX
@@ -380,17 +374,16 @@ impl Pacer {
         // On slow links the last view of a turn runs past its end.
         let overrun = timeout - self.timing.leader_timeout;
         let earned = if turn.has_block { self.timing.turn + overrun } else { Duration::ZERO };
-        let strikes = &mut self.strikes[usize::from(turn.leader.0)];
         if lasted >= earned + timeout {
-            *strikes = (*strikes + 1).min(CYCLES_A_CHANCE.len() - 1);
+            self.strikes.add(turn.leader);
         } else if turn.has_block {
-            *strikes = strikes.saturating_sub(1);
+            self.strikes.forgive(turn.leader);
         }
         let may_have_vanished = self.stretch() == 1 && !turn.has_block;
         let waited = if may_have_vanished { timeout.min(ECHO_LATE_MAX) } else { timeout };
         let has_failed = lasted >= waited && !turn.saw_confirmation;
         self.failed_turns += usize::from(has_failed);
-        let slow_turns = ROUNDS_A_DOUBLING_WITHOUT_BASE * self.strikes.len();
+        let slow_turns = ROUNDS_A_DOUBLING_WITHOUT_BASE * self.sequencers;
         let may_double = !self.lacks_base || self.failed_turns.is_multiple_of(slow_turns);
         // More turns have failed than faulty leaders can account for, so an honest leader had too
         // little time.
@@ -401,15 +394,16 @@ impl Pacer {
 
     /// Whether `leader` gets no chance in the turn of `view`.
     pub fn passes_over(&self, leader: Seat, view: View) -> bool {
-        let strikes = self.strikes[usize::from(leader.0)];
-        let sequencers = self.strikes.len() as u32;
-        let rounds = CYCLES_A_CHANCE[strikes];
-        // If more leaders do as badly than can be faulty, the network is to blame, and none is
-        // skipped.
-        let stands_out = self.strikes.iter().filter(|&&its| its >= strikes).count() <= self.spare;
-        let is_brief = self.timing.turn * sequencers <= PASSED_OVER_MAX / rounds as u32;
-        let round = view.term_index(self.timing.views_a_turn()) / u64::from(sequencers);
-        // Adding the seat keeps the chances of several cheats apart.
-        stands_out && is_brief && !(round + u64::from(leader.0)).is_multiple_of(rounds)
+        self.strikes.passes_over(leader, view, self.timing)
+    }
+
+    /// This node's own count of each seat's strikes, for its peers.
+    pub fn strikes(&self) -> &[u8] {
+        self.strikes.own()
+    }
+
+    /// `peer` counts these.
+    pub fn hear_strikes(&mut self, peer: Seat, counts: &[u8]) {
+        self.strikes.hear(peer, counts);
     }
 }

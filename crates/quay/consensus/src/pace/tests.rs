@@ -46,6 +46,25 @@ fn leaders_that_waste_turns_get_few_until_they_mend() {
 }
 
 #[test]
+fn a_leader_is_passed_over_by_all_or_none_whatever_each_has_counted_itself() {
+    let passes_over = |has_own_strike, accusers| {
+        let (mut pacer, mut against) = (pacer(), [0; SEQUENCERS as usize]);
+        if has_own_strike {
+            pacer.enter(View::new(1), Seat(0), true, SystemTime::UNIX_EPOCH);
+            pacer.linked_to(&Vec::from_iter((1..11).map(Seat)));
+        }
+        for peer in (0..11).rev() {
+            against[0] = if peer >= 11 - accusers { u8::MAX } else { 0 };
+            pacer.hear_strikes(Seat(peer), &against);
+            pacer.hear_strikes(Seat(peer), &[1]);
+        }
+        pacer.passes_over(Seat(0), View::new(13))
+    };
+    assert_eq!([0, 2, 3].map(|accusers| passes_over(true, accusers)), [false, false, true]);
+    assert_eq!([3, 4].map(|accusers| passes_over(false, accusers)), [false, true]);
+}
+
+#[test]
 fn when_all_fail_the_timeouts_grow_and_nobody_is_passed_over() {
     let mut node = (pacer(), SystemTime::UNIX_EPOCH);
     play(&mut node, 0..40, 12);

@@ -52,7 +52,7 @@ pub fn is_roll_call_over(
 }
 
 /// The members of `needed`, whom Sweep plans are waiting for, to list after only one missed
-/// heartbeat. `answered` has how long each answer took.
+/// heartbeat. `answered` has how long each answer took, and `timeout` is how long it could.
 ///
 /// Waiting for a second miss would cost those plans a Keelchain block or two. But nobody is listed
 /// unless all the answers were prompt: where some were slow, the silent may only be slower.
@@ -60,14 +60,19 @@ pub fn holding_up(
     needed: impl IntoIterator<Item = Member>,
     answered: &BTreeMap<Member, Duration>,
     quorum: usize,
-    patience: Duration,
+    timeout: Duration,
 ) -> Vec<Member> {
     let stands_out = is_in_touch(&answered.keys().copied().collect(), quorum)
-        && answered.values().all(|took| *took < patience / 2);
+        && answered.values().all(|took| *took < timeout / 2);
     needed.into_iter().filter(|member| stands_out && !answered.contains_key(member)).collect()
 }
 
 impl Attendance {
+    /// Takes `members` to be past their start, though this node has not heard them since its own.
+    pub fn note_started(&mut self, members: impl IntoIterator<Item = Member>) {
+        self.ever_heard.extend(members);
+    }
+
     /// Records one heartbeat, and returns those of `expected` who have now missed too many.
     pub fn record(
         &mut self,

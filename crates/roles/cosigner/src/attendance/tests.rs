@@ -41,6 +41,13 @@ fn a_member_that_is_still_starting_gets_longer_but_not_for_ever() {
 }
 
 #[test]
+fn a_member_that_others_found_away_gets_no_time_to_start() {
+    let mut attendance = Attendance::default();
+    attendance.note_started([OPERATOR]);
+    assert_eq!([(); 2].map(|()| beat(&mut attendance, 4, false)), [vec![], vec![OPERATOR]]);
+}
+
+#[test]
 fn one_miss_is_enough_for_a_needed_member_only_if_a_quorum_and_all_others_were_prompt() {
     let listed = |took_ms: &[u64]| {
         let sequencers = (0..).map(SequencerIndex).map(Member::Sequencer);

@@ -2,7 +2,7 @@
 
 use std::{net::TcpListener, num::NonZeroUsize, sync::Arc, time::Duration};
 
-use cosigner::{Call, Cosigner, Part, Refusal, Respond, SignerService, Workers};
+use cosigner::{Answer, Call, Cosigner, Part, Refusal, Respond, SignerService, Workers};
 use keel_client::Client;
 use node_runtime::Monitor;
 use quay_state::{Genesis, QuayHeight};
@@ -32,35 +32,38 @@ fn signers_that_stay_two_blocks_behind_sign_for_a_deposit_as_soon_as_they_see_it
     }
 }
 
-#[tokio::test]
-async fn a_signer_pleads_lag_only_while_its_keelchain_node_answers() {
+/// What an operator that lacks `lag_blocks` of Quay's Keelchain blocks says to a call about a plan and
+/// to a heartbeat.
+async fn replies(lag_blocks: u32, keelchain: Client) -> (Refusal, Result<Answer, Refusal>) {
     let Table { mut world, id, .. } = Table::new();
-    world.view.disconnect();
+    (0..lag_blocks).for_each(|_| world.view.disconnect());
     let folder = tempfile::tempdir().unwrap();
     let genesis = Genesis::new(world.state.rules().clone(), &world.state);
     let replica = Replica::open(folder.path(), &genesis, Options::default()).unwrap();
     let members = identities(&world, replica.network().id);
-    let refusal_with = async |keelchain| {
-        let signer = SignerService {
-            cosigner: Arc::new(Cosigner::new(members[&operator(0)].clone())),
-            replica: replica.clone(),
-            feed: feed_of(&world),
-            keelchain,
-            monitor: Monitor::new("test"),
-            funding: Default::default(),
-            ejections: Default::default(),
-            workers: Workers::new(NonZeroUsize::MIN),
-        };
-        let call = members[&COORDINATOR].envelope(QuayHeight(0), Call::Rescue { plan: id });
-        signer.respond(call).await.unwrap_err()
+    let signer = SignerService {
+        cosigner: Arc::new(Cosigner::new(members[&operator(0)].clone())),
+        replica,
+        feed: feed_of(&world),
+        keelchain,
+        monitor: Monitor::new("test"),
+        funding: Default::default(),
+        ejections: Default::default(),
+        workers: Workers::new(NonZeroUsize::MIN),
     };
+    let ask = |call| signer.respond(members[&COORDINATOR].envelope(QuayHeight(0), call));
+    (ask(Call::Rescue { plan: id }).await.unwrap_err(), ask(Call::Heartbeat).await)
+}
+
+#[tokio::test]
+async fn a_signer_pleads_lag_only_while_its_keelchain_node_answers() {
     let node = keelchain::Node::start(keelchain::Config::for_tests()).unwrap();
-    assert_eq!(refusal_with(Client::new(node.rpc_url())).await, Refusal::Lagging);
+    let lagging = replies(1, Client::new(node.rpc_url())).await;
+    assert_eq!(lagging, (Refusal::Lagging, Ok(Answer::Heartbeat)));
 
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-    let cut_off = Client::new(format!("http://{}", silent.local_addr().unwrap()));
-    assert_eq!(
-        refusal_with(cut_off.with_timeout(Duration::from_millis(50))).await,
-        Refusal::Behind
-    );
+    let cut_off = Client::new(format!("http://{}", silent.local_addr().unwrap()))
+        .with_timeout(Duration::from_millis(50));
+    assert_eq!(replies(1, cut_off.clone()).await, (Refusal::Behind, Err(Refusal::Behind)));
+    assert_eq!(replies(0, cut_off).await.1, Ok(Answer::Heartbeat), "it can still sign");
 }

@@ -35,6 +35,17 @@ struct RollCall {
     asked: Vec<Member>,
     /// How long each answer took.
     answered: BTreeMap<Member, Duration>,
+    /// Those who are there, but said that they are behind or busy.
+    refused: BTreeSet<Member>,
+    /// How many times longer than usual each had to answer.
+    stretch: u32,
+}
+
+/// What came of one heartbeat.
+enum Reply {
+    Answered { took: Duration },
+    Refused,
+    Missed,
 }
 
 pub(super) async fn run(bridge: Arc<Bridge>) {
@@ -47,7 +58,7 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
     let (mut last_began, mut is_alerted) = (Instant::now(), false);
     let mut due = last_began + period + period * u32::from(seat) / seats as u32;
     loop {
-        let RollCall { began, asked, answered } = tokio::select! {
+        let RollCall { began, asked, answered, refused, stretch } = tokio::select! {
             // However many alerts come, from cheats or a starved cluster, `patience` spaces them out.
             () = sleep_until(if is_alerted { due.min(last_began + patience) } else { due }) => {
                 (last_began, is_alerted) = (Instant::now(), false);
@@ -74,10 +85,14 @@ pub(super) async fn run(bridge: Arc<Bridge>) {
         }
         let awaited = duties::awaited_signers(state);
         let needed = expected.clone().filter(|member| awaited.contains(member));
-        let late = holding_up(needed, &answered, state.quorum(), bridge.patience);
-        if bridge.stretch() == 1 {
+        // While Quay is slow, sound members fall behind. Only one that says nothing at all stands out.
+        let is_strained = stretch.max(bridge.stretch()) > 1;
+        let needed = needed.filter(|member| !(is_strained && refused.contains(member)));
+        if stretch >= bridge.stretch() {
+            let late = holding_up(needed, &answered, state.quorum(), patience * stretch);
             bridge.list_as_silent(state, late, "missed a heartbeat while a plan waited");
         }
+        attendance.note_started(expected.clone().filter(|member| state.is_away(*member)));
         // One stall spoils every roll call that overlaps it, so count only roll calls that don't
         // overlap.
         if began >= counted_until {
@@ -99,12 +114,13 @@ impl Bridge {
         let mut answers: FuturesUnordered<_> = head
             .state()
             .sequencers()
-            .map(|index| self.heartbeat(head, Member::Sequencer(index)))
+            .map(Member::Sequencer)
+            .map(async |member| (member, self.heartbeat(head, member).await))
             .collect();
         let mut answered = BTreeSet::new();
         while !is_in_touch(&answered, quorum) {
-            let Some(answer) = answers.next().await else { return false };
-            answered.extend(answer.map(|(member, _)| member));
+            let Some((member, reply)) = answers.next().await else { return false };
+            answered.extend(matches!(reply, Reply::Answered { .. }).then_some(member));
         }
         true
     }
@@ -130,7 +146,7 @@ impl Bridge {
     }
 
     async fn call_roll(self: &Arc<Self>, head: Head) -> RollCall {
-        let (state, began) = (head.state(), Instant::now());
+        let (state, began, stretch) = (head.state(), Instant::now(), self.stretch());
         self.peers.learn(state);
         // A member that was listed at the start was right to be silent, even if it is back now.
         let expected = self.expected(state, state.members());
@@ -141,25 +157,30 @@ impl Bridge {
                 let (bridge, head) = (self.clone(), head.clone());
                 let heartbeat =
                     node_runtime::spawn(async move { bridge.heartbeat(&head, member).await });
-                return (member, heartbeat.await.ok().flatten());
+                return (member, heartbeat.await.unwrap_or(Reply::Missed));
             }
             let mut heartbeat = pin!(self.heartbeat(&head, member));
-            let early = timeout(self.patience * self.stretch() / 3, &mut heartbeat).await;
-            if !matches!(early, Ok(Some(_))) {
+            let early = timeout(self.patience * stretch / 3, &mut heartbeat).await;
+            if !matches!(early, Ok(Reply::Answered { .. })) && !state.is_away(member) {
                 alert.call_once(|| self.alert_the_others(&head));
             }
             (member, if let Ok(answer) = early { answer } else { heartbeat.await })
         };
         let mut calls = FuturesUnordered::from_iter(state.members().map(call));
-        let (mut pending, mut answered) = (expected.len(), BTreeMap::new());
+        let (mut pending, mut answered, mut refused) =
+            (expected.len(), BTreeMap::new(), BTreeSet::new());
         while !is_roll_call_over(pending, &answered, state.quorum())
-            && let Some((member, answer)) = calls.next().await
+            && let Some((member, reply)) = calls.next().await
         {
             pending -= usize::from(expected.contains(&member));
-            answered.extend(answer);
+            match reply {
+                Reply::Answered { took } => _ = answered.insert(member, took),
+                Reply::Refused => _ = refused.insert(member),
+                Reply::Missed => {}
+            }
         }
         drop(calls);
-        RollCall { began, asked: expected, answered }
+        RollCall { began, asked: expected, answered, refused, stretch }
     }
 
     /// Has the other sequencers call the roll now.
@@ -171,7 +192,7 @@ impl Bridge {
         }
     }
 
-    async fn heartbeat(&self, head: &Head, member: Member) -> Option<(Member, Duration)> {
+    async fn heartbeat(&self, head: &Head, member: Member) -> Reply {
         let height = least_height(head);
         let (call, began) = (|| self.peers.call(member, height, Call::Heartbeat), Instant::now());
         let call_twice = async {
@@ -186,11 +207,14 @@ impl Bridge {
                 if self.note_answer(head.state(), member, answer == Answer::Stopping) {
                     self.alert_the_others(head);
                 }
-                Some((member, began.elapsed()))
+                Reply::Answered { took: began.elapsed() }
             }
             answer => {
                 tracing::debug!(%member, ?answer, "a heartbeat was missed");
-                None
+                match answer {
+                    Ok(Err(CallError::Refused(_))) => Reply::Refused,
+                    _ => Reply::Missed,
+                }
             }
         }
     }
