@@ -33,7 +33,7 @@ Two things wait for no attestation. A Release for a Claim that is already mined 
 
 **Quay asks for one block at a time**, its *target*. A block is the target if it approves a draw, if an operator asks, if a sequencer reports a restart ([MX2](bugs/MX2-no-checkpoint-on-an-idle-bridge.md)), after 64 MiB of blocks, or at the first Keelchain block after any activity. An attestation is no activity.
 
-**The rota.** Three operators are on duty for a week, skipping the unavailable. The next three step in after 3 Keelchain blocks without an attestation, or 1 GiB of blocks, and everyone after 6, or 4 GiB. One that was needed stays until others have attested in ten Keelchain blocks.
+**The rota.** Three operators are on duty for a week, skipping the unavailable. The next three step in after 3 Keelchain blocks without an attestation, or 1 GiB of blocks. The rest do from 6 blocks on, in groups that double with each block, or all at 4 GiB. [Those on duty are a third of the roster apart](bugs/MR1-every-operator-becomes-full.md#fix). One that was needed stays until others have attested in ten Keelchain blocks.
 Everyone is full with the veto on, before the first attestation, and once more sequencers than can cheat vote for an upgrade. Those on duty [ask for the first as they start](execution-cost.md#every-run-began-with-40-full-operators).
 
 ## Where this differs from the first design
@@ -65,7 +65,7 @@ A vouch named a block that the asker had executed, so it couldn't move an operat
 
 ## What it costs
 
-- A light operator's draw waits for an attestation: two Quay blocks, or up to 6 Keelchain blocks and a download if every attester has failed.
+- A light operator's draw waits for an attestation: two Quay blocks, or among 40 operators up to 9 Keelchain blocks and a download if every attester has failed.
 - A Claim now waits until its operator's own node has buried what Quay has, as a Redeem always did. That is a block for a node that lags by one.
 - A full operator checks every signature again.
 - An empty disk with no attested block to start from takes no lot at all, where it took one a day.

@@ -11,7 +11,7 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 26 | 157
+[Operator](#operator) | 25 | 157
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 11 | 90
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
@@ -272,7 +272,6 @@ component | open | in all
 - [K67](K67-honest-and-able.md): The first trust row asks more of its honest operator than the brief does
 - [K68](K68-hours-need-space.md): The 2 hours were made to depend on block space and a fee ceiling, and replaced sequencers count as cheats
 - [K69](K69-nine-alone.md): The promise against nine sequencers with no operator was weakened
-- [MR1](MR1-every-operator-becomes-full.md): When the operators on duty are lost together, every other one fetches the whole state
 - [MU2](MU2-late-on-a-starved-machine.md): `overtaken` and `outflow-one-away` paid late on a starved machine
 - [MY3](MY3-dear-payments-to-itself.md): An operator's payment to itself can cost more than the simulation's books allow
 - [N2406](N2406-late-after-a-replacement-and-reorgs.md): On a bridge with one or two lanes, repeated reorgs can make a withdrawal late
@@ -343,6 +342,7 @@ component | open | in all
 - [M6](M6-a-lot-it-cant-claim.md): With the veto on, a lot that a leaver signed but can't claim held its bond for good
 - [M7](M7-gone-with-a-stake.md): A leaver is gone while a stake of its own is still locked
 - [MO1](MO1-returning-attester-drops-its-state.md): An attester that comes back from an outage drops its whole state, and then downloads it again
+- [MR1](MR1-every-operator-becomes-full.md): When the operators on duty are lost together, every other one fetches the whole state
 - [N105](N105-joiner-asks-for-no-vouch.md): An operator that leaves `operators` out of its configuration can ask no founder to vouch, and so can stay in quarantine
 - [N120](N120-tiny-lots-cost-operators.md): While no migration is signed, tiny lots make operators give stake outputs without end
 - [N1201](N1201-a-split-node-drops-a-saved-release.md): A Keelchain node that has split off makes an operator forget a saved Release

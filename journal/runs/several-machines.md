@@ -221,6 +221,10 @@ In the first, the same host's disk filled again, after the load. For the second,
 In neither did a sequencer complain of a leader, or set a budget. The first run's refusals were all of withdrawals, so they were probably the state's own "no room". That was not traced. Its two slowest machines lost over a fifth of the time that they wanted to their hosts.
 The 30 surviving operators again [fetched the whole state](../bugs/MR1-every-operator-becomes-full.md), twice in the first run and once in the second. Our guess is that this costs the block that withdrawals now miss, since hosts used up to 7.8 of their 8 cores.
 
+### With the attesters spread
+
+The question: is it the operators' fetching of the state that costs withdrawals their block, and does `as-deployed` pass [without it](../bugs/MR1-every-operator-becomes-full.md#fix)? It takes the same nine machines, which play the old and the new build in turn.
+
 ## A sequencer on each of twelve machines
 
 **The question that one machine can't answer:** how many transfers a second does Quay confirm when each sequencer has 8 cores? Twelve sequencers at 140,000 a second would need over 60 cores.

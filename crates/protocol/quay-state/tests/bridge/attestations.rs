@@ -208,3 +208,42 @@ fn three_are_on_duty_for_a_week_each_and_an_unavailable_one_is_skipped() {
     world.state.keelchain.update(&(), |row| row.tip.height = params::KeelHeight(2 * 1_008));
     assert_eq!(on_duty(&world), [0, 6, 7]);
 }
+
+fn forty_operators() -> World {
+    let lots = vec![testkit::world::coins(100); 5];
+    let size = testkit::world::Size { lots, lanes: 3, stake_outputs: 16 };
+    World::sized(testkit::Cast::new(40, 4, 0).unwrap(), |_| {}, &size)
+}
+
+#[test]
+fn no_outage_of_a_third_of_the_roster_with_adjacent_ids_takes_all_who_are_on_duty() {
+    let mut world = forty_operators();
+    let mut weeks_on_duty = [0; 40];
+    for week in 0..40 {
+        world.state.keelchain.update(&(), |row| row.tip.height = params::KeelHeight(week * 1_008));
+        let is_on_duty = |id: &u16| world.state.is_on_attestation_duty(OperatorId(*id));
+        let on_duty = Vec::from_iter((0..40).filter(is_on_duty));
+        assert!(on_duty.len() == 3 && on_duty[2] - on_duty[0] >= 14, "week {week}: {on_duty:?}");
+        on_duty.into_iter().for_each(|id| weeks_on_duty[usize::from(id)] += 1);
+    }
+    assert_eq!(weeks_on_duty, [3; 40]);
+}
+
+#[test]
+fn those_who_step_in_double_with_each_block_and_the_last_of_forty_waits_nine() {
+    let mut world = forty_operators();
+    let called = |world: &World, blocks| {
+        (0..40).filter(|id| world.state.calls_on(OperatorId(*id), blocks)).count()
+    };
+    let counts = Vec::from_iter((0..10).map(|blocks| called(&world, blocks)));
+    assert_eq!(counts, [3, 3, 3, 6, 6, 6, 9, 15, 27, 40]);
+
+    let absent = [quay_state::bridge::Member::Operator(OperatorId(0))];
+    world.make_unavailable(&absent);
+    world.mine(2);
+    assert_eq!([8, 9].map(|blocks| world.state.calls_on(OperatorId(0), blocks)), [false, true]);
+
+    world.state.body_bytes.insert((), 4_200 << 20);
+    world.pass();
+    assert_eq!(called(&world, 0), 40, "the attested block's successors would be dropped");
+}
