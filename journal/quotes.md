@@ -104,10 +104,9 @@ If every operator reports nothing, users get no deadline, and [the other request
 | `outflow-one-away` | 1 | All 4,940 | | 2 |
 
 The aim was 85%, so the third seed missed it by one withdrawal. It asks for 7.5 a block, and the coins pay 6.3, since each goes round in 14 blocks and a wallet's last 249 pay no part. Counting Takes a block or two further ahead would admit a few more, but a wait of 8 leaves none to spare for a reorg.
-With `--reporting` the simulation plays this rule, and where nobody cheats and nothing fails it excuses no late withdrawal, however poor the operators. That found [MY1](bugs/MY1-a-mined-part-leaves-its-coins-promised.md) and [MY2](bugs/MY2-two-withdrawals-get-the-last-coins.md).
+With `--reporting` the simulation plays this rule, and where nobody cheats and nothing fails it excuses no late withdrawal, however poor the operators. That found [MY1](bugs/MY1-a-mined-part-leaves-its-coins-promised.md) and [MY2](bugs/MY2-two-withdrawals-get-the-last-coins.md), so Quay now [keeps promised coins](promised-coins.md).
 
 **What it costs.** A withdrawal that would take 7 to 12 blocks gets no deadline, though it would keep one if no reorg came. A wallet service's payout of more than all operators hold stays pending, unless its order has `no_deadline`.
-A batch with no deadline is cut with a Keelchain block, and its coins look free until an operator has offered for it, about a round trip later. A withdrawal that is admitted just then can still be late.
 
 ## Limits
 

@@ -22,4 +22,4 @@ But operators are short of coins in both, so [MY1](MY1-a-mined-part-leaves-its-c
 
 ## What to try
 
-Play both seeds on cores of their own, and with MY1's patch under the same crowding. Neither run was repeated.
+Play both seeds on cores of their own, and with MY1's fix under the same crowding. Neither run was repeated.

@@ -1,8 +1,8 @@
 # MY2: A batch with no deadline can take coins that Quay has just promised to a withdrawal with one
 
 Component: rules
-Status: open
-Tests: `a_batch_with_no_deadline_and_a_later_withdrawal_do_not_both_get_the_last_coins` (expected to fail)
+Status: fixed
+Tests: `a_batch_with_no_deadline_and_a_later_withdrawal_do_not_both_get_the_last_coins`, `nor_do_they_if_the_offer_comes_first_in_the_same_block`, `nor_do_a_late_batch_and_a_later_withdrawal`, `a_split_gives_promised_coins_to_no_withdrawal_without_a_deadline`
 
 ## How it shows
 
@@ -14,7 +14,6 @@ A batch with no deadline counts against a wallet only once that wallet's operato
 
 It needs every operator to be short of coins. The 2 hours don't apply then, and the withdrawal can be reclaimed.
 
-## What to try
+## Fix
 
-Counting such batches as owed would let withdrawals with no deadline take everyone's room, which they must not. Instead, Quay could refuse an offer for one that leaves no wallet able to afford the largest withdrawal that is owed. The two requests are then ordered, and the later one gives way.
-That changes Quay's rules, and operators must take the refusal without retrying. It was not built.
+Quay refuses an offer for such a batch that leaves no wallet able to afford the largest withdrawal that is owed, and operators make none. The first test failed before, and it and the three seeds now pass. See [the design](../promised-coins.md).

@@ -13,7 +13,7 @@ component | open | in all
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
 [Operator](#operator) | 26 | 157
 [Replica](#replica) | 0 | 1
-[Rules](#rules) | 11 | 90
+[Rules](#rules) | 9 | 90
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
 [Signing](#signing) | 4 | 15
 [Storage and syncing](#storage-and-syncing) | 3 | 44
@@ -438,8 +438,6 @@ component | open | in all
 - [K13](K13-overload.md): Past its capacity, Quay accepts withdrawals that are then late, and leaves requests unanswered for over 30 seconds
 - [K39](K39-growth.md): Quay's state, and indexers' tables, grow for good
 - [K57](K57-veto-and-absence.md): With the veto on, absent operators hold up deposits
-- [MY1](MY1-a-mined-part-leaves-its-coins-promised.md): The coins of a mined partial Payout count as unspent until its operator reports again
-- [MY2](MY2-two-withdrawals-get-the-last-coins.md): A batch with no deadline can take coins that Quay has just promised to a withdrawal with one
 - [N2302](N2302-replaced-keys-and-old-addresses.md): Replaced sequencers keep their hold on old addresses
 - [N2700](N2700-rising-fees-hold-up-a-stake-tree.md): With the veto on, fees that keep rising leave an honest operator out of new lots
 - [N601](N601-fork-and-27-operators.md): Six sequencers and 27 operators can rob the vault, though an honest operator is running
@@ -477,6 +475,8 @@ component | open | in all
 - [LD5](LD5-one-large-withdrawal-shuts-out-the-rest.md): One withdrawal that no operator can afford has Quay refuse all others
 - [MX1](MX1-retired-seats-block-the-deposit-keys.md): After an admission that needed retirements, the deposit keys are never made again
 - [MX2](MX2-no-checkpoint-on-an-idle-bridge.md): Sequencers that lose their disks in turn on an idle bridge keep no attested checkpoint, so a light operator may never be repaid
+- [MY1](MY1-a-mined-part-leaves-its-coins-promised.md): The coins of a mined partial Payout count as unspent until its operator reports again
+- [MY2](MY2-two-withdrawals-get-the-last-coins.md): A batch with no deadline can take coins that Quay has just promised to a withdrawal with one
 - [N102](N102-fast-clock-puts-off-timeouts.md): Once Quay's time is ahead of Keelchain's, no withdrawal can be reclaimed
 - [N1100](N1100-coinbase-deposit-is-never-seen.md): A deposit that a coinbase pays is never seen
 - [N1200](N1200-a-reclaim-during-a-deep-reorg.md): A reclaim during a deep reorg can return a withdrawal that is then paid

@@ -103,6 +103,8 @@ pub enum BridgeRefusal {
     VetoNeedsEverySeat,
     #[error("names a batch that has stopped growing, or has no room for those withdrawals")]
     NotGrowing,
+    #[error("would spend coins that withdrawals with a deadline were promised")]
+    CoinsPromised,
 }
 
 /// Drops the error's detail: outcomes are hashed, so they must not depend on a library's wording. A

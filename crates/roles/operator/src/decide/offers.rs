@@ -110,6 +110,9 @@ pub(super) fn funded(
     vbytes: u64,
     fee_rate: FeeRate,
 ) -> Result<Option<Offer>, tx_graph::Error> {
+    if open.batch.amount > turn.observation.state.payable_max(turn.keys.id, open.id) {
+        return Ok(None);
+    }
     let amount = open.batch.amount + DUST_VALUE + turn.observation.state.refill_max(open.batch);
     let need = Need { amount, vbytes, fee_rate, coins_max: FUNDING_COINS_MAX };
     let funding = turn.funds.for_payout(open.id).iter().find_map(|coins| need.select(coins));
@@ -137,8 +140,9 @@ fn affordable_part(
         return None;
     }
     let beyond_ladder = fee_at(minus(fee_rate, top_rate(turn)), payout_vbytes_max(turn));
-    let mut left =
-        affordable(turn, open).checked_sub(beyond_ladder.min(turn.policy.payout_fee_max))?;
+    let mut left = affordable(turn, open)
+        .checked_sub(beyond_ladder.min(turn.policy.payout_fee_max))?
+        .min(state.payable_max(turn.keys.id, open.id));
     let fitting = state.smallest_first(open.batch).into_iter().map_while(|id| {
         left = left.checked_sub(state.withdrawals.get(&id)?.amount)?;
         Some(id)
@@ -153,7 +157,8 @@ pub(super) fn could_pay_more(turn: &DecisionTurn, open: OpenBatch, txid: Txid) -
     let Some(rest) = state.remainders.get(&(open.id, txid)) else { return false };
     let rows = rest.withdrawals.iter().filter_map(|id| state.withdrawals.get(id));
     let next = rows.map(|it| it.amount).min().unwrap_or_default();
-    affordable(turn, open) + rest.amount >= open.batch.amount + next
+    let most = affordable(turn, open).min(state.payable_max(turn.keys.id, open.id));
+    most + rest.amount >= open.batch.amount + next
 }
 
 /// Whether an approved attempt settles all that is left of its batch.

@@ -2,9 +2,8 @@
 
 use bitcoin::Amount;
 use crew::Crew;
-use quay_state::bridge::{BridgeAction, BridgeRefusal, Demand, Float, Forecast, WithdrawalId};
+use quay_state::bridge::{BridgeAction, BridgeRefusal, Demand, Forecast, WithdrawalId};
 use testkit::world::{By, World, coins};
-use tx_graph::Coin;
 
 /// Runs the crew, and returns how many reports there were.
 fn run_reporting(crew: &mut Crew, blocks: u32) -> usize {
@@ -19,7 +18,7 @@ fn crew() -> Crew {
     crew_with(coins(1_100))
 }
 
-fn crew_with(each: Amount) -> Crew {
+pub(super) fn crew_with(each: Amount) -> Crew {
     let size = testkit::world::Size { lots: vec![coins(500); 48], lanes: 64, stake_outputs: 96 };
     let cast = testkit::Cast::new(4, 4, 0).unwrap();
     let mut world = World::sized(cast, |_| {}, &size);
@@ -135,41 +134,4 @@ fn coins_that_went_to_a_withdrawal_with_no_deadline_are_promised_to_nobody() {
     crew.world.mine(1);
     assert!(withdraw(&mut crew, coins(250)).0.lacks_coins, "they are mined, and not yet reported");
     assert!(!withdraw(&mut crew, coins(1)).0.lacks_coins);
-}
-
-/// Only operator 0 has reported, and it has 300 coins. Returns a coin to fund its Payouts.
-fn with_one_wallet() -> (World, Coin) {
-    let mut world = Crew::new(4, 0, vec![coins(500); 4], coins(1)).world;
-    let funding = world.operator_coin(0);
-    let float = Float { as_of: world.state.tip(), coins: coins(300), ..Float::default() };
-    world.ask(By::Operator(0), BridgeAction::ReportFloat(float)).unwrap();
-    (world, funding)
-}
-
-#[test]
-#[should_panic(expected = "spent coins are promised")] // Known issue MY1.
-fn the_coins_of_a_mined_payout_that_its_batch_has_outgrown_are_promised_to_nobody() {
-    let (mut world, funding) = with_one_wallet();
-    let first = world.withdraw(coins(200));
-    let batch = world.batch_of(first);
-    let outgrown = world.payout(0, batch, funding).unwrap();
-    world.withdraw(coins(1));
-    world.grown_payout(0, batch, funding).unwrap();
-    world.send(&outgrown);
-    world.mine(1);
-    let is_promised = world.state.liquid().covers(world.state.settings(), coins(250));
-    assert!(!is_promised, "spent coins are promised");
-}
-
-#[test]
-#[should_panic(expected = "promised coins are spent")] // Known issue MY2.
-fn a_batch_with_no_deadline_and_a_later_withdrawal_do_not_both_get_the_last_coins() {
-    let (mut world, funding) = with_one_wallet();
-    let patient = world.withdraw_without_deadline(coins(200));
-    world.mine(1);
-    let (script, amount) = (world.user_script(), coins(250));
-    let timely = BridgeAction::Withdraw { script, amount, fee_max: amount };
-    let is_promised = world.ask(By::User, timely).is_ok();
-    let is_spent = world.payout(0, world.batch_of(patient), funding).is_ok();
-    assert!(!(is_promised && is_spent), "promised coins are spent");
 }

@@ -22,6 +22,7 @@ mod new_lanes;
 mod partial;
 mod payouts;
 mod pieces;
+mod promised_coins;
 mod redeems;
 mod rescued_lots;
 mod rotations;

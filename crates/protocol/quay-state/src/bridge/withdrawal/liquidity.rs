@@ -4,10 +4,11 @@
 //! share, and one that reports too much leaves the lanes' limit (`backlog`) to decide. A withdrawal
 //! with no deadline needs neither, so no report closes the timeout path. See `journal/quotes.md`.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
+use tx_graph::OperatorId;
 
 use crate::bridge::Settings;
 
@@ -16,7 +17,7 @@ use crate::bridge::Settings;
 pub struct Liquidity {
     /// What each operator can front early enough to pay again after the deepest reorg. If none that
     /// is likely to pay has reported, this is empty and sets no limit.
-    pub(super) wallets: Arc<[Amount]>,
+    pub(super) wallets: Arc<BTreeMap<OperatorId, Amount>>,
     /// What the withdrawals that can still be paid in time add up to, until they are mined.
     pub(super) owed: Amount,
     /// The largest of them since the last Keelchain block.
@@ -36,7 +37,7 @@ impl Liquidity {
     pub(super) fn covers_parts(&self, amount: Amount, parts: u64) -> bool {
         let each = Amount::from_sat(amount.to_sat().div_ceil(parts.max(1)).max(1));
         let could_displace =
-            each < self.largest && self.wallets.iter().any(|coins| *coins >= self.largest);
+            each < self.largest && self.wallets.values().any(|coins| *coins >= self.largest);
         let beside_largest = sum([self.owed, amount]).checked_sub(self.largest).unwrap_or_default();
         self.afford(parts, each, self.owed)
             && (!could_displace || self.afford(1, self.largest, beside_largest))
@@ -47,7 +48,7 @@ impl Liquidity {
     /// Quay can't choose whose coins pay those, so it takes the worst case. A wallet can afford one
     /// part fewer once it has spent its odd coins, and then one fewer for each part's worth.
     fn afford(&self, parts: u64, each: Amount, others: Amount) -> bool {
-        let able = || self.wallets.iter().filter(|coins| **coins >= each);
+        let able = || self.wallets.values().filter(|coins| **coins >= each);
         let affordable = able().map(|it| it.to_sat() / each.to_sat()).fold(0, u64::saturating_add);
         let Some(spare_parts) = affordable.checked_sub(parts) else {
             return self.wallets.is_empty();
@@ -58,6 +59,19 @@ impl Liquidity {
         odd_coins.truncate(too_many.try_into().unwrap_or(usize::MAX));
         let whole = each.checked_mul(too_many - odd_coins.len() as u64).unwrap_or(Amount::MAX);
         others <= sum(odd_coins.into_iter().chain([whole]))
+    }
+
+    /// The most that `operator` can pay to others, and still leave a wallet that can afford the
+    /// largest withdrawal that is owed, whoever pays the rest. This is [`Self::afford`] for one part.
+    /// There is no limit for an operator whose coins that doesn't count on.
+    pub(super) fn spare(&self, operator: OperatorId) -> Option<Amount> {
+        let largest = Some(self.largest.min(self.owed)).filter(|it| *it > Amount::ZERO)?;
+        let own = self.wallets.get(&operator)?.checked_sub(largest)?;
+        let others = self.wallets.iter().filter(|(id, _)| **id != operator);
+        let others = Vec::from_iter(others.filter_map(|(_, coins)| coins.checked_sub(largest)));
+        let (is_alone, theirs, rest) = (others.is_empty(), sum(others), self.owed - largest);
+        let spare = sum([own, theirs]).checked_sub(rest).unwrap_or_default();
+        (is_alone || theirs < rest).then_some(spare)
     }
 
     /// The most that one request could withdraw in time, in one part or in full ones.
@@ -81,4 +95,9 @@ impl Liquidity {
 /// Operators can report any amounts.
 pub(super) fn sum(amounts: impl IntoIterator<Item = Amount>) -> Amount {
     amounts.into_iter().fold(Amount::ZERO, |total, it| total.checked_add(it).unwrap_or(Amount::MAX))
+}
+
+/// A wallet can be asked for more than its operator reported.
+pub(super) fn less(coins: Amount, spent: Amount) -> Amount {
+    coins.checked_sub(spent).unwrap_or_default()
 }

@@ -2,7 +2,8 @@
 //!
 //! A [`Withdrawal`] (`withdrawals`) is taken only if the lanes have room for it (`backlog`,
 //! `traffic`, `load`) and operators have the coins (`floats`, `liquidity`, `wallets`), unless its
-//! owner gives up the 2 hours. Its owner may reclaim it once it has timed out (`reclaims`), either on
+//! owner gives up the 2 hours. Those coins are then kept for it (`promised_coins`).
+//! Its owner may reclaim it once it has timed out (`reclaims`), either on
 //! Quay or out of the vault (`escapes`, `escape_fees`, `escape_joins`). Quotes tell its wait
 //! (`forecast`).
 //!
@@ -75,6 +76,7 @@ mod load;
 mod new_lanes;
 mod partial;
 mod payouts;
+mod promised_coins;
 mod reclaims;
 mod rows;
 mod splits;

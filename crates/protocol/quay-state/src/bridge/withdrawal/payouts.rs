@@ -6,6 +6,7 @@ use bitcoin::{Amount, OutPoint, TxOut, Txid, hashes::Hash};
 use params::fee_at;
 use tx_graph::{Coin, Draft, EscapePayout, OperatorId, Payout};
 
+use super::liquidity::less;
 use crate::State;
 use crate::bridge::{
     Alarm, Attempt, Batch, BatchId, BridgeEvent, BridgeRefusal, FundingLock, LaneId, Mined, Offer,
@@ -201,7 +202,19 @@ impl Step<'_> {
     ) -> Result<(), BridgeRefusal> {
         self.check_offer(operator, id, offer)?;
         self.check_allowance(operator, id)?;
+        let amount = match count {
+            Some(count) => self.divide(id, offer.baton, count)?.0.amount,
+            None => self.payable_from(id, offer.baton).ok_or(BridgeRefusal::Unknown)?.amount,
+        };
+        if amount > self.payable_max(operator, id) {
+            return Err(BridgeRefusal::CoinsPromised);
+        }
+        let before = self.offered_by(operator, id);
         self.approve_attempt(id, Payer::Operator(operator, offer.clone()), count)?;
+        let added = less(self.offered_by(operator, id), before);
+        if added > Amount::ZERO {
+            self.take_from_wallet(operator, added);
+        }
         self.lock_funding(operator, id, offer);
         Ok(())
     }

@@ -64,6 +64,7 @@ impl State {
     ///
     /// The operator is short of coins, so they go where they meet the most deadlines: to
     /// withdrawals that are still in time, smallest first, and then to the late ones, oldest first.
+    /// Those get no coins that others were promised.
     pub fn split_of(
         &self,
         operator: OperatorId,
@@ -86,10 +87,13 @@ impl State {
             false => (Amount::MAX, *id),
         });
         let (mut room, mut span) = (most, None::<(KeelHeight, KeelHeight)>);
+        let mut spare = self.liquid().spare(operator).unwrap_or(Amount::MAX);
         let affordable = waiting.into_iter().filter_map(|(id, amount)| {
             let at = self.withdrawals.get(&id)?.requested;
             let (first, last) = span.map_or((at, at), |it| (it.0.min(at), it.1.max(at)));
+            let left = if self.is_in_time(&id) { spare } else { spare.checked_sub(amount)? };
             room = room.checked_sub(amount).filter(|_| last <= self.last_peer(first))?;
+            spare = left;
             span = Some((first, last));
             Some(id)
         });
@@ -110,6 +114,12 @@ impl Step<'_> {
         most: Amount,
     ) -> Result<(), BridgeRefusal> {
         let taken = self.split_of(operator, id, most)?;
+        // A batch is owed whole if any of it is in time.
+        let (timely, others): (Vec<_>, Vec<_>) = taken.iter().partition(|it| self.is_in_time(it));
+        if !timely.is_empty() {
+            let (amount, _) = self.amount_and_fees(&others);
+            self.liquidity.upsert((), |liquidity| liquidity.owed += amount);
+        }
         let sources = taken.iter().filter_map(|it| match self.withdrawals.get(it)?.status {
             WithdrawalStatus::Batched(source) if source != id => Some(source),
             _ => None,

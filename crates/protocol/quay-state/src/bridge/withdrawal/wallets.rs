@@ -1,14 +1,18 @@
 //! Keeps [`Liquidity`] up to date as withdrawals, reports and blocks come.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeMap, sync::Arc};
 
-use bitcoin::Amount;
+use bitcoin::{Amount, Txid};
 use params::KeelHeight;
 use tx_graph::OperatorId;
 
-use super::{backlog::clearing_blocks, floats::TAKE_TO_PAYOUT_BLOCKS, liquidity::sum};
+use super::{
+    backlog::clearing_blocks,
+    floats::TAKE_TO_PAYOUT_BLOCKS,
+    liquidity::{less, sum},
+};
 use crate::State;
-use crate::bridge::{Batch, Liquidity, LotStatus, Payer};
+use crate::bridge::{Batch, BatchId, Liquidity, LotStatus, Payer};
 
 impl State {
     /// Operators' coins, as of the last block.
@@ -61,22 +65,54 @@ impl State {
         }
         for (id, batch) in self.batches.iter() {
             // A report follows the block that it tells of, and counts the coins of unmined Payouts.
-            let is_spent = |operator: &OperatorId, txid| match batch.mined {
-                Some(by) => by.txid == txid && by.height > floats[operator].as_of,
-                None => !self.has_a_deadline_to_meet(batch),
-            };
-            let payers = self.attempts_at(*id).filter_map(|(txid, attempt)| match &attempt.payer {
-                Payer::Operator(by, _) if floats.contains_key(by) && is_spent(by, txid) => {
-                    Some(*by)
-                }
-                _ => None,
+            let mined = self.parts_of(*id).iter().map(|part| part.by).chain(batch.mined);
+            let unreported = mined.filter_map(|by| {
+                let (payer, amount) = self.fronted(*id, by.txid)?;
+                (by.height > floats.get(&payer)?.as_of).then_some((payer, amount))
             });
-            for payer in BTreeSet::from_iter(payers) {
-                let coins = wallets.entry(payer).or_default();
-                *coins = coins.checked_sub(batch.amount).unwrap_or_default();
+            for (payer, amount) in unreported.chain(self.offered_beside_owed(*id, batch)) {
+                wallets.entry(payer).and_modify(|coins| *coins = less(*coins, amount));
             }
         }
-        self.set_liquidity(Liquidity { wallets: wallets.into_values().collect(), ..self.liquid() });
+        self.set_liquidity(Liquidity { wallets: wallets.into(), ..self.liquid() });
+    }
+
+    /// Who fronts an approved Payout, and how much.
+    fn fronted(&self, id: BatchId, txid: Txid) -> Option<(OperatorId, Amount)> {
+        let Payer::Operator(operator, offer) = &self.attempts.get(&(id, txid))?.payer else {
+            return None;
+        };
+        let rest = self.remainders.get(&(id, txid)).map_or(Amount::ZERO, |rest| rest.amount);
+        Some((*operator, less(self.payable_from(id, offer.baton)?.amount, rest)))
+    }
+
+    /// The most that each operator has offered, in Payouts that can still be mined, for a batch that
+    /// doesn't count as owed.
+    pub(super) fn offered_beside_owed(
+        &self,
+        id: BatchId,
+        batch: &Batch,
+    ) -> BTreeMap<OperatorId, Amount> {
+        let mut offered = BTreeMap::<OperatorId, Amount>::new();
+        if batch.mined.is_some() || self.attempts_at(id).next().is_none() || self.is_owed(id, batch)
+        {
+            return offered;
+        }
+        let open = self.attempts_at(id);
+        let open = open.filter(|(_, it)| self.spender(&it.payer.baton().outpoint).is_none());
+        for (operator, amount) in open.filter_map(|(txid, _)| self.fronted(id, txid)) {
+            let most = offered.entry(operator).or_default();
+            *most = amount.max(*most);
+        }
+        offered
+    }
+
+    /// Takes an offer off its operator's wallet at once, so that the block's later requests see it.
+    pub(super) fn take_from_wallet(&mut self, operator: OperatorId, amount: Amount) {
+        let mut liquidity = self.liquid();
+        let wallets = Arc::make_mut(&mut liquidity.wallets);
+        wallets.entry(operator).and_modify(|coins| *coins = less(*coins, amount));
+        self.set_liquidity(liquidity);
     }
 
     /// An idle block writes nothing.
@@ -88,15 +124,24 @@ impl State {
 
     /// The batches that operators have yet to pay, less any parts that are mined.
     pub(super) fn unpaid_batches(&self) -> impl Iterator<Item = &Batch> {
-        self.batches.iter().filter_map(|(id, batch)| {
-            let is_payable = batch.mined.is_none() && !batch.is_reclaimed && !batch.is_from_vault();
-            let rest = || self.remainders.get(&(*id, self.parts_of(*id).last()?.by.txid));
-            is_payable.then(|| rest().unwrap_or(batch))
-        })
+        self.batches.iter().filter_map(|(id, batch)| self.unpaid_part(*id, batch))
     }
 
-    /// Whether its youngest withdrawal is in time. Operators that are short pay other batches last.
+    fn unpaid_part<'a>(&'a self, id: BatchId, batch: &'a Batch) -> Option<&'a Batch> {
+        let is_payable = batch.mined.is_none() && !batch.is_reclaimed && !batch.is_from_vault();
+        let rest = || self.remainders.get(&(id, self.parts_of(id).last()?.by.txid));
+        is_payable.then(|| rest().unwrap_or(batch))
+    }
+
+    /// Whether what is left of a batch counts in [`Liquidity::owed`].
+    pub(super) fn is_owed(&self, id: BatchId, batch: &Batch) -> bool {
+        self.unpaid_part(id, batch).is_some_and(|rest| self.has_a_deadline_to_meet(rest))
+    }
+
+    /// Whether any of its withdrawals is in time. Operators that are short pay other batches last.
+    /// The youngest speaks for all, unless a split has mixed in some that have no deadline.
     pub(super) fn has_a_deadline_to_meet(&self, batch: &Batch) -> bool {
-        batch.withdrawals.last().is_some_and(|youngest| self.is_in_time(youngest))
+        let judged = if batch.is_split() { batch.withdrawals.len() } else { 1 };
+        batch.withdrawals.iter().rev().take(judged).any(|id| self.is_in_time(id))
     }
 }
