@@ -25,4 +25,5 @@ mod signers;
 mod stalls;
 mod trust;
 mod user_files;
+mod verdicts;
 mod wallet;

@@ -56,7 +56,7 @@ async fn bad_requests_get_a_reason_and_change_nothing() {
     let client = quay.client(&quay.cluster.nodes()).unwrap();
     client.raise_floor(height);
     for (request, reason) in cases {
-        let answer = client.submit(request.clone()).await;
+        let answer = crate::verdicts::verdict(&client, request.clone()).await;
         assert!(
             matches!(&answer, Err(error @ Error::Rejected(_)) if error.to_string().contains(reason)),
             "{answer:?}"

@@ -4,25 +4,11 @@ use bitcoin::Amount;
 use futures::future::join_all;
 use harness::bridge::SEQUENCER;
 use quay_state::bridge::{BridgeAction, WithdrawalId, WithdrawalStatus};
-use quay_state::{Action, Outcome, Refusal, Rejection, Request};
+use quay_state::{Action, Refusal};
 use wallet::Bridge;
 
 use super::user::{PATIENCE, Town};
-
-/// Sends a request until it has an answer that doesn't depend on the load.
-async fn answer(bridge: &Bridge, request: Request) -> Result<Option<u64>, Refusal> {
-    use quay_client::Error::{Rejected, Unavailable};
-    loop {
-        match bridge.quay.submit(request.clone()).await.map(|it| it.value) {
-            Ok(Outcome::Accepted { number }) => return Ok(number),
-            Ok(Outcome::Refused(why)) | Err(Rejected(Rejection::WouldBeRefused(why))) => {
-                return Err(why);
-            }
-            Err(Unavailable(_) | Rejected(Rejection::Overloaded { .. })) => {}
-            Err(other) => panic!("{other}"),
-        }
-    }
-}
+use crate::verdicts::answer;
 
 fn kill_a_sequencer(town: &Town) {
     town.bridge.cluster.kill(&town.bridge.cluster.nodes_of(SEQUENCER)[..1]);
@@ -44,7 +30,7 @@ async fn of_hundreds_of_payments_at_once_a_hot_key_makes_just_those_that_its_lim
     let (signer, fee) = (bridge.quay.signer(firm.key()), bridge.quay.network().fee);
     let (payee, amount) = (bob.key().id(), Amount::ONE_BTC / 100);
     let pay = async |nth| {
-        let answer = answer(&bridge, signer.sign(fee, Action::transfer(payee, amount))).await;
+        let answer = answer(&bridge.quay, signer.sign(fee, Action::transfer(payee, amount))).await;
         if nth == 0 {
             kill_a_sequencer(&town);
         }
@@ -70,13 +56,13 @@ async fn withdrawals_whose_cancels_race_their_batches_are_paid_or_returned_and_n
     let race = async |nth: u64| {
         let amount = Amount::from_sat(1_000_000 + nth);
         let number =
-            answer(&bridge, bridge.withdrawal(&signer, bob.script(), amount, amount)).await;
+            answer(&bridge.quay, bridge.withdrawal(&signer, bob.script(), amount, amount)).await;
         let withdrawal = WithdrawalId(number.unwrap().unwrap());
         if nth == 30 {
             kill_a_sequencer(&town);
         }
         let cancel = signer.sign(Amount::ZERO, BridgeAction::Cancel { withdrawal }.into());
-        (withdrawal, answer(&bridge, cancel).await.is_ok())
+        (withdrawal, answer(&bridge.quay, cancel).await.is_ok())
     };
     let ending = async |(id, is_cancelled)| loop {
         let row = bridge.read_withdrawal(id).await.unwrap().unwrap();

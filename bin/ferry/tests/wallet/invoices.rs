@@ -2,7 +2,7 @@
 
 use bitcoin::Amount;
 use harness::bridge::{OPERATOR, SEQUENCER};
-use quay_state::{Action, InvoiceRefusal, Outcome, Rejection, TaggedAddress};
+use quay_state::{Action, InvoiceRefusal, TaggedAddress};
 use serde_json::{Value, json};
 use wallet::PaymentLink;
 
@@ -10,6 +10,7 @@ use super::{
     units,
     user::{Town, User},
 };
+use crate::verdicts::{answer, verdict};
 
 async fn link_of(payee: &User, terms: &str) -> String {
     payee.run(&format!("request {terms}")).await["link"].as_str().unwrap().into()
@@ -134,17 +135,15 @@ async fn of_many_payments_that_race_for_an_invoice_quay_takes_one() {
     let (quay, amount) = (&bridge.quay, Amount::from_sat(1_000));
     let (payer, hour) = (quay.signer(alice.key()), std::time::Duration::from_hours(1));
     let invoices = [(); 20].map(|()| bridge.new_invoice(shop.key().id(), amount, hour).unwrap());
-    let tries =
-        invoices.iter().flat_map(|invoice| [(); 8].map(|()| quay.pay_invoice(&payer, invoice)));
+    let pay = |invoice: &quay_state::Invoice| {
+        answer(quay, payer.sign(invoice.fee(quay.network().fee), invoice.payment()))
+    };
+    let tries = invoices.iter().flat_map(|invoice| [(); 8].map(|()| pay(invoice)));
     let mut accepted = 0;
     for answer in futures::future::join_all(tries).await {
-        match answer.map(|proven| proven.value) {
-            Ok(Outcome::Accepted { .. }) => accepted += 1,
-            Ok(Outcome::Refused(why))
-            | Err(quay_client::Error::Rejected(Rejection::WouldBeRefused(why))) => {
-                assert_eq!(why, InvoiceRefusal::AlreadyPaid.into());
-            }
-            Err(other) => panic!("{other}"),
+        match answer {
+            Ok(_) => accepted += 1,
+            Err(why) => assert_eq!(why, InvoiceRefusal::AlreadyPaid.into()),
         }
     }
     assert_eq!((accepted, units(&shop.run("balance").await["quay"])), (20, 20_000));
@@ -152,6 +151,6 @@ async fn of_many_payments_that_race_for_an_invoice_quay_takes_one() {
     let open = bridge.new_invoice(shop.key().id(), amount, hour).unwrap();
     let short =
         Action::Transfer { to: shop.key().id(), amount: amount / 2, memo: open.to_string() };
-    let refusal = quay.submit(payer.sign(open.fee(quay.network().fee), short)).await.unwrap_err();
+    let refusal = verdict(quay, payer.sign(open.fee(quay.network().fee), short)).await.unwrap_err();
     assert!(refusal.to_string().contains("for exactly 0.00001 coins"), "{refusal}");
 }

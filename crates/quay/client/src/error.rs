@@ -21,7 +21,7 @@ pub enum Error {
     #[error("the request was rejected: {0}")]
     Rejected(Rejection),
     /// Nodes turned away a request that pays a fee, but one that was sent it has not. That one may
-    /// only be paused, and land it later. Treat it as [`Error::Unavailable`].
+    /// only be paused, and land it later. As after [`Error::Unavailable`], send the same one again.
     #[error("the request may still land, since a node may hold it, though others rejected it: {0}")]
     Held(Rejection),
     /// Proof that no block holds the request, and that none ever will. Signing it anew is safe.

@@ -2,12 +2,10 @@
 //! the first proven answer wins. A slow node is not hung up on, as all may be equally slow.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::{AbortHandle, Aborted, abortable};
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
+use futures::future::{AbortHandle, Abortable, Aborted, Join, Ready, abortable, join, ready};
+use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Error;
@@ -32,6 +30,8 @@ const HEDGE_RETRY: Duration = Duration::from_millis(50);
 
 /// Says whether a node has yet to acknowledge the batch that it was sent.
 type IsSilent<'a> = &'a (dyn Fn(usize) -> bool + Sync);
+/// Attempts that have yet to end, each with its node.
+pub(crate) type Attempts<F> = FuturesUnordered<Join<Ready<usize>, Abortable<F>>>;
 
 impl Core {
     /// A [race](Self::race) with the patience that recent reads call for. A node that has just said
@@ -61,28 +61,28 @@ impl Core {
 
     /// A [race](Self::race) with the patience that recent confirmations call for. A node that `is_silent`
     /// has less, and a further node is asked only when [hedging](crate::hedging) allows.
+    ///
+    /// Returns the attempts at the nodes that are still silent, for a caller who needs their word too.
     pub(crate) async fn race_to_submit<F>(
         &self,
         is_silent: IsSilent<'_>,
         attempt: impl Fn(usize) -> F,
-    ) -> Result<(), Error>
+    ) -> Result<Attempts<F>, Error>
     where
         F: Future<Output = Result<(), Failure>>,
     {
         let patience = self.submissions.at_least(self.options.submit_patience);
-        let (began, met_overload) = (Instant::now(), AtomicBool::new(false));
-        let note = |failure: &Failure| {
-            met_overload.fetch_or(matches!(failure, Failure::Overloaded), Ordering::Relaxed);
-        };
+        let began = Instant::now();
         let batch = Batch { hedger: self.hedging.hedger(), is_silent, silent_at: None };
-        let race = Race { batch: Some(batch), ..Race::new(self, patience) };
-        let ending = self.run(race, |node| attempt(node).inspect_err(note)).await;
+        let mut race = Race { batch: Some(batch), ..Race::new(self, patience) };
+        let ending = self.run(&mut race, attempt).await;
         // Don't count a quick refusal for overload: it comes just when confirmations are slow, and
         // would shorten the patience.
-        if !met_overload.into_inner() || began.elapsed() > patience {
+        if !race.has_met_overload || began.elapsed() > patience {
             self.submissions.note(began.elapsed());
         }
-        ending
+        race.running.iter().filter(|it| !is_silent(it.node)).for_each(|it| it.handle.abort());
+        ending.map(|((), others)| others)
     }
 
     /// Makes `attempt`s at nodes until one succeeds, enough refuse, or the timeout passes.
@@ -94,10 +94,15 @@ impl Core {
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        self.run(Race::new(self, patience), attempt).await
+        self.run(&mut Race::new(self, patience), attempt).await.map(|(value, _)| value)
     }
 
-    async fn run<T, F>(&self, mut race: Race<'_>, attempt: impl Fn(usize) -> F) -> Result<T, Error>
+    /// The winner's value, and the other attempts.
+    async fn run<T, F>(
+        &self,
+        race: &mut Race<'_>,
+        attempt: impl Fn(usize) -> F,
+    ) -> Result<(T, Attempts<F>), Error>
     where
         F: Future<Output = Result<T, Failure>>,
     {
@@ -107,7 +112,7 @@ impl Core {
         loop {
             if let Some(node) = race.next_runner() {
                 let (attempt, handle) = abortable(attempt(node));
-                attempts.push(async move { (node, attempt.await) });
+                attempts.push(join(ready(node), attempt));
                 race.running.push_back(Runner { node, began: Instant::now(), handle });
             }
             tokio::select! {
@@ -115,7 +120,7 @@ impl Core {
                 Some((node, ended)) = attempts.next() => match ended {
                     Ok(Ok(value)) => {
                         race.won(node);
-                        return Ok(value);
+                        return Ok((value, attempts));
                     }
                     Ok(Err(failure)) => race.failed(node, failure)?,
                     Err(Aborted) => continue,
@@ -123,7 +128,7 @@ impl Core {
                 () = sleep_until(race.next_look().unwrap_or(deadline).min(deadline)) => race.look(),
             }
             if Instant::now() >= deadline {
-                return Err(Error::Unavailable(race.trouble));
+                return Err(Error::Unavailable(race.trouble.clone()));
             }
         }
     }
@@ -180,6 +185,7 @@ struct Race<'a> {
     refusals: Tally<Problem>,
     /// The last failure, for the caller.
     trouble: String,
+    has_met_overload: bool,
     patience: Duration,
     rest: Duration,
     /// `None` if another node may be asked at once.
@@ -195,6 +201,7 @@ impl<'a> Race<'a> {
             tried: vec![false; core.transport.nodes()],
             refusals: Tally::new(),
             trouble: "no node answered".into(),
+            has_met_overload: false,
             patience,
             rest: FIRST_REST,
             next_start: None,
@@ -245,6 +252,7 @@ impl<'a> Race<'a> {
     /// refusals.
     fn failed(&mut self, node: usize, failure: Failure) -> Result<(), Error> {
         self.running.retain(|busy| busy.node != node);
+        self.has_met_overload |= matches!(failure, Failure::Overloaded);
         self.trouble = self.core.blame(node, &failure)?;
         // The node that is still at work has most likely taken the requests, and needs some time.
         if matches!(failure, Failure::Overloaded) && !self.running.is_empty() {

@@ -101,7 +101,7 @@ async fn a_silent_node_is_left_as_soon_as_ever_once_a_stall_is_past() {
         Ok(())
     };
     for _ in 0..20 {
-        client.core.race_to_submit(&|_| false, stalled).await.unwrap();
+        _ = client.core.race_to_submit(&|_| false, stalled).await.unwrap();
     }
     sleep(Duration::from_secs(10)).await;
 
@@ -110,7 +110,7 @@ async fn a_silent_node_is_left_as_soon_as_ever_once_a_stall_is_past() {
         let is_silent = *first.get_or_init(|| node) == node;
         async move { if is_silent { std::future::pending().await } else { Ok(()) } }
     };
-    client.core.race_to_submit(&|_| false, all_but_the_first).await.unwrap();
+    _ = client.core.race_to_submit(&|_| false, all_but_the_first).await.unwrap();
     assert_eq!(began.elapsed(), client.core.options.submit_patience);
 }
 
@@ -130,7 +130,7 @@ async fn three_silent_nodes_hold_a_request_for_under_half_of_the_timeout_however
             }
         }
     };
-    client.core.race_to_submit(&|_| false, attempt).await.unwrap();
+    _ = client.core.race_to_submit(&|_| false, attempt).await.unwrap();
     assert!(began.elapsed() < client.core.options.timeout / 2, "{:?}", began.elapsed());
 }
 
@@ -152,7 +152,7 @@ async fn stream_of_batches<F: Future<Output = ()>>(
             attempt(node).await;
             Ok(())
         };
-        core.race_to_submit(&is_silent, attempt).await.unwrap();
+        _ = core.race_to_submit(&is_silent, attempt).await.unwrap();
         began.elapsed()
     };
     let waits = futures::future::join_all((0..300).map(batch)).await;

@@ -8,11 +8,11 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{StreamExt, future};
 use parking_lot::Mutex;
 use quay_state::{Amount, MAX_REQUEST_BYTES, Outcome, Rejection, Request, RequestId};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::error::Failure;
 use crate::hedging::Awaited;
@@ -189,19 +189,24 @@ impl Delivery {
     async fn deliver(&self) -> Result<(), Error> {
         let deadline = Instant::now() + self.core.options.timeout;
         let is_silent = |node| self.silent.lock().contains(&node);
-        self.core.race_to_submit(&is_silent, |node| self.attempt(node)).await?;
-        timeout_at(deadline, self.settle_doubts()).await.map_err(|_| may_be_held())
+        let silent = self.core.race_to_submit(&is_silent, |node| self.attempt(node)).await?;
+        let hearing = silent.for_each(|_| future::ready(()));
+        timeout_at(deadline, self.settle_doubts(hearing)).await.map_err(|_| may_be_held())
     }
 
     /// Settles the doubted rejections: it waits until the holders' copies have been confirmed or
     /// dropped, and then asks for each outcome. Sending the requests again would make new copies to
     /// doubt, and keep their callers in a queue that had turned them away.
-    async fn settle_doubts(&self) {
-        let doubts = self.doubts();
-        if doubts.is_empty() {
+    ///
+    /// Meanwhile it goes on `hearing` the silent nodes. One that was only slow rejects the requests too,
+    /// and is then no holder.
+    async fn settle_doubts(&self, hearing: impl Future) {
+        if self.doubts().is_empty() {
             return;
         }
-        sleep(self.core.submissions.at_least(COPIES_LAST)).await;
+        let until = Instant::now() + self.core.submissions.at_least(COPIES_LAST);
+        _ = timeout_at(until, hearing).await;
+        sleep_until(until).await;
         let settle = |(position, id, verdict): (usize, _, _)| async move {
             let settled = match self.core.outcome(id).await {
                 Ok(Some(landed)) => Ok(landed),
@@ -217,7 +222,7 @@ impl Delivery {
             let mut waiting = self.waiting.lock();
             answer(&mut waiting[position], settled);
         };
-        futures::stream::iter(doubts).for_each_concurrent(LOOKUPS_AT_ONCE, settle).await;
+        futures::stream::iter(self.doubts()).for_each_concurrent(LOOKUPS_AT_ONCE, settle).await;
     }
 
     /// Each doubted verdict, after its request's position and id.

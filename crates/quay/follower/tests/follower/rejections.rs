@@ -9,7 +9,7 @@ use node_runtime::Monitor;
 use quay_api::{Sink, TurnedAway};
 use quay_client::{Client, Error, Options};
 use quay_state::{AccountKey, Action, Amount, Nonce, Rejection, Request};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::follower::chain::{Chain, FEE, SHOP, payer, serve};
 
@@ -27,16 +27,21 @@ impl Sink for Holder {
 /// A client that asks a holder first and then three honest nodes, and what the holder takes.
 fn behind_a_holder(chain: &Arc<Chain>, timeout_s: u64) -> (Client, mpsc::Receiver<Request>) {
     let (holder, held) = mpsc::channel(64);
-    let holder = Arc::new(Holder(holder));
-    let holder = serve(quay_api::router(chain.replica.clone(), holder, &Monitor::new("test")));
-    let urls = [holder, chain.serve(), chain.serve(), chain.serve()];
+    let honest = [(); 3].map(|()| chain.clone() as Arc<dyn Sink>);
+    (behind(chain, Arc::new(Holder(holder)), honest, timeout_s), held)
+}
+
+fn behind(chain: &Chain, first: Arc<dyn Sink>, rest: [Arc<dyn Sink>; 3], timeout_s: u64) -> Client {
+    let urls = [first].into_iter().chain(rest);
+    let urls = urls
+        .map(|sink| serve(quay_api::router(chain.replica.clone(), sink, &Monitor::new("test"))));
     let options = Options {
         first_choices: 1,
         submit_patience: Duration::from_millis(100),
         timeout: Duration::from_secs(timeout_s),
         ..Options::default()
     };
-    (Client::with_options(chain.replica.network().clone(), urls, options).unwrap(), held)
+    Client::with_options(chain.replica.network().clone(), urls, options).unwrap()
 }
 
 fn pauper() -> AccountKey {
@@ -73,6 +78,37 @@ async fn a_payment_that_a_silent_node_may_land_later_is_not_reported_rejected() 
     let (client, _held) = behind_a_holder(&chain, 60);
     let answer = client.submit(unpayable(&chain)).await;
     assert!(matches!(answer, Err(Error::Held(Rejection::FeeUnpayable { .. }))), "{answer:?}");
+}
+
+/// An honest node that counts its verdicts, and gives none until `after` have been given.
+struct InTurn {
+    chain: Arc<Chain>,
+    given: watch::Sender<usize>,
+    after: usize,
+}
+
+impl Sink for InTurn {
+    fn submit(&self, requests: Vec<Request>) -> BoxFuture<'_, Vec<Result<(), TurnedAway>>> {
+        Box::pin(async {
+            self.given.subscribe().wait_for(|given| *given >= self.after).await.unwrap();
+            if self.after > 0 {
+                // By now the client has the others' verdict.
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+            self.given.send_modify(|given| *given += 1);
+            self.chain.submit(requests).await
+        })
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_is_only_slow_to_reject_a_payment_leaves_no_doubt() {
+    let (chain, given) = (Chain::started(), watch::Sender::new(0));
+    let node = |after| {
+        Arc::new(InTurn { chain: chain.clone(), given: given.clone(), after }) as Arc<dyn Sink>
+    };
+    let answer = behind(&chain, node(2), [0; 3].map(node), 60).submit(unpayable(&chain)).await;
+    assert!(matches!(answer, Err(Error::Rejected(Rejection::FeeUnpayable { .. }))), "{answer:?}");
 }
 
 #[tokio::test]

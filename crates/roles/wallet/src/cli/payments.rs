@@ -335,14 +335,16 @@ impl Session {
             memory.asked.retain(|(id, _)| memory.rejections.iter().any(|it| it.id() == *id));
         }
         self.save()?;
-        if let Err(Error::Quay(quay_client::Error::Rejected(why))) = &outcome
-            && why.can_pass()
-            && Payment::of(&request.action).is_some()
-        {
-            eprintln!("{NOT_FINAL}");
-        }
-        if let Err(Error::Quay(quay_client::Error::Rejected(Rejection::Unauthorized))) = outcome {
-            eprintln!("`ferry wallet policy show` names the keys, and --unsigned asks the owners.");
+        use quay_client::Error::{Held, Rejected};
+        if let Err(Error::Quay(Rejected(why) | Held(why))) = &outcome {
+            if why.can_pass() && Payment::of(&request.action).is_some() {
+                eprintln!("{NOT_FINAL}");
+            }
+            if *why == Rejection::Unauthorized {
+                eprintln!(
+                    "`ferry wallet policy show` names the keys, and --unsigned asks the owners."
+                );
+            }
         }
         Ok(outcome?)
     }

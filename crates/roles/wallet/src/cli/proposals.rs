@@ -142,11 +142,11 @@ pub(super) async fn submit(public: Public, paths: &[PathBuf]) -> anyhow::Result<
         Fate::Open => bridge.quay.submit(bridge.complete(request, &copies).await?).await,
         _ => bridge.quay.settle(request).await,
     };
-    use quay_client::Error::{Rejected, Unavailable, Undetermined};
+    use quay_client::Error::{Held, Rejected, Unavailable, Undetermined};
     let number = match answer.map(|it| it.value) {
         Ok(Outcome::Accepted { number }) => number,
         Ok(Outcome::Refused(refusal)) => bail!(Error::Refused(refusal)),
-        Err(error @ (Rejected(_) | Unavailable(_))) => bail!(
+        Err(error @ (Rejected(_) | Held(_) | Unavailable(_))) => bail!(
             "{error}. It can still land until it expires, so submit the same file again, and sign no \
              other for this payment"
         ),
