@@ -42,7 +42,7 @@ An operator that fails a migration while Quay awaits an attestation gets no furt
 If its list leaves it no plan at all, its spoilers' listings end with the block, and their strikes stay. While a deposit to an old address waits, they last an eighth of a deposit's timeout at most.
 A restarted sequencer goes on listing the silent of its own row, and forgets its strikes.
 
-A node that gets SIGTERM answers heartbeats with `Stopping`. It goes on signing until four sequencers list it and no plan awaits it, for 2 and 5 seconds at most.
+A node that gets SIGTERM answers heartbeats with `Stopping`. It goes on signing until four sequencers list it and no plan awaits it, for 7 seconds at most. It gives up on the listing once no block has come for 2. At first the listing had 2 seconds in all, which [a starved Quay missed](runs/chance-failures.md).
 
 ## What cheats gain
 
