@@ -144,3 +144,12 @@ async fn controls_obey_no_page_and_no_other_machine_and_can_be_turned_off() {
     assert_eq!(post(&plain.rpc_url(), favour.to_string()).await.status(), 403);
     assert_eq!(ask(&plain.rpc_url(), count).await["result"], 0);
 }
+
+/// A harness that finds the node healthy calls its controls at once.
+#[test]
+fn the_controls_port_opens_before_the_one_that_says_that_the_node_is_ready() {
+    let first = Node::start(Config::for_tests()).expect("it starts");
+    let taken = first.pin_ports(Config::for_tests());
+    let error = Node::start(taken.clone()).err();
+    assert!(matches!(error, Some(keelchain::NodeError::Listen(port, _)) if port == taken.control));
+}

@@ -96,10 +96,11 @@ impl Node {
         let mut node = Self { rpc, control, failure, caches, runtime: Some(runtime) };
         let router = |port| rpc::router(service.clone(), port, &config);
         let gate = map_request_with_state(service.clone(), refuse_until_caught_up);
-        node.rpc = serve(rpc, router(Port::Core).merge(routes).layer(gate))?;
         if has_controls {
             node.control = serve(control, router(Port::Controls))?;
         }
+        // This port has `/health`, so it opens last: whoever finds the node ready may call its controls.
+        node.rpc = serve(rpc, router(Port::Core).merge(routes).layer(gate))?;
         peers.into_iter().for_each(|(url, outbox)| network::follow(&service, url, outbox));
         handle.spawn(async move { report.send(keep_pace(service, config.seed).await) });
         Ok(node)
