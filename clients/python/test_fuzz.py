@@ -29,9 +29,12 @@ def wallet(*words):
     return json.loads(subprocess.check_output(command).splitlines()[-1])
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def known():
-    """The names of an account with some history, and of some of that history."""
+    """The names of an account with some history, and of some of that history.
+
+    Each node gets new ones, since a sequencer may archive them while the relay is being fuzzed.
+    """
     wallet("deposit", "2")
     wallet("withdraw", "1")
     account = wallet("balance")["account"]

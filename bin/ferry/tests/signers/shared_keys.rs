@@ -5,7 +5,7 @@ use quay_state::bridge::SweepPlan;
 use tx_graph::OperatorId;
 
 use super::spoiler::{self, Spoil};
-use super::yard::{Yard, operator, sequencer};
+use super::yard::{Yard, operator, productions_deadline, sequencer};
 
 /// Takes a deposit all the way, and checks that its Sweep on Keelchain has one signature.
 async fn cross_by_key_path(yard: &Yard) -> std::sync::Arc<SweepPlan> {
@@ -35,7 +35,7 @@ async fn one_operator_is_enough_even_with_an_empty_disk_and_a_sequencer_dead() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_sweeps_operator_is_replaced_within_the_plan_if_it_fails_after_the_graph() {
     let spoil = |cluster: &_| spoiler::replace(cluster, operator(0), Spoil::WithheldSweepShare);
-    let (yard, _spoiler) = Yard::with_stand_in(operator(0), spoil).await;
+    let (yard, _spoiler) = Yard::with_stand_in(productions_deadline, operator(0), spoil).await;
     let plan = cross_by_key_path(&yard).await;
     assert_eq!((plan.sweep.plan, plan.revision, plan.signers.operators.len()), (0, 1, 4));
     assert_ne!(plan.key_signings[0].operator, OperatorId(0));

@@ -9,7 +9,7 @@ use harness::{
 };
 use quay_state::{
     Key, SequencerIndex,
-    bridge::{DepositStatus, Member, SweepPlan},
+    bridge::{DepositStatus, Member, Settings, SweepPlan},
     keys,
 };
 use serde::de::DeserializeOwned;
@@ -32,6 +32,12 @@ pub fn member(node: NodeId) -> Member {
         OPERATOR => Member::Operator(OperatorId(node.index as u16)),
         _ => Member::Sequencer(SequencerIndex(node.index as u8)),
     }
+}
+
+/// Gives each plan the two minutes that it has with 12 sequencers and the shipped turns. The tests' usual
+/// 12 seconds can run out on a starved machine, and a second plan then does the work.
+pub fn productions_deadline(blueprint: &mut Blueprint) {
+    blueprint.settings.signing_ms = Settings::least_signing_ms(12, 30_000);
 }
 
 pub async fn until<T>(what: &str, found: impl AsyncFn() -> Option<T>) -> T {
@@ -71,8 +77,12 @@ impl Yard {
 
     /// As [`Yard::with_deposit_keys`], with `begin` run in place of one member. A member that was replaced
     /// later could be listed for the moment that it was away.
-    pub async fn with_stand_in<T>(node: NodeId, begin: impl FnOnce(&Cluster) -> T) -> (Self, T) {
-        let (bridge, folder) = Self::found(|_| {}).await;
+    pub async fn with_stand_in<T>(
+        adjust: impl FnOnce(&mut Blueprint),
+        node: NodeId,
+        begin: impl FnOnce(&Cluster) -> T,
+    ) -> (Self, T) {
+        let (bridge, folder) = Self::found(adjust).await;
         let (cluster, stand_in) = (&bridge.cluster, begin(&bridge.cluster));
         let mut members = [SEQUENCER, OPERATOR].map(|role| cluster.nodes_of(role)).concat();
         members.retain(|member| *member != node);

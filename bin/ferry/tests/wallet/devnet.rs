@@ -28,7 +28,8 @@ fn nodes_in(folder: &Path) -> usize {
 #[tokio::test]
 async fn the_tour_crosses_both_ways_and_ctrl_c_stops_every_node() {
     let folder = tempfile::tempdir().unwrap();
-    let mut child = devnet(folder.path()).stdout(Stdio::piped()).spawn().unwrap();
+    // The lender has only the six blocks until the mint.
+    let mut child = devnet_at("3000", folder.path()).stdout(Stdio::piped()).spawn().unwrap();
     let (mut lines, mut tour) =
         (BufReader::new(child.stdout.take().unwrap()).lines(), String::new());
     while !tour.contains("configuration and log") {

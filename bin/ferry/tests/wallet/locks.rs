@@ -8,11 +8,15 @@ use harness::playground;
 use quay_state::{AccountAddress, AccountKey, Digest};
 use serde_json::json;
 
-use super::{states, units, user::Town};
+use super::{
+    states, units,
+    user::{LOCK_GRACE_MAX, Town},
+};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_payee_keeps_its_lock_through_a_halt_that_outlasts_the_timeout() {
-    let town = Town::start().await;
+    let town = Town::with_long_grace().await;
+    town.bridge.start_mining().await.unwrap();
     playground::start_relay(&town.bridge).await.unwrap();
     let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
     alice.run("deposit 2").await;
@@ -32,7 +36,7 @@ async fn a_payee_keeps_its_lock_through_a_halt_that_outlasts_the_timeout() {
     let (cluster, sequencers) = (&town.bridge.cluster, town.bridge.cluster.nodes_of(SEQUENCER));
     cluster.kill(&sequencers);
     // It lasts past the timeout, and past all of the grace that a running Quay would give.
-    tokio::time::sleep(Duration::from_secs(30)).await;
+    tokio::time::sleep(Duration::from_secs(20) + LOCK_GRACE_MAX).await;
     cluster.start(&sequencers, Disk::Kept).unwrap();
     assert_eq!(bob.run(&format!("lock unlock {kept} {secret}")).await["state"], "unlocked");
     assert_eq!(alice.run(&format!("lock show {kept}")).await["secret"], secret);

@@ -19,6 +19,8 @@ use tokio::{
 
 pub const FERRY: &str = env!("CARGO_BIN_EXE_ferry");
 pub const PATIENCE: Duration = Duration::from_secs(180);
+/// Six beats of four turns.
+pub const LOCK_GRACE_MAX: Duration = Duration::from_secs(48);
 
 pub struct Town {
     pub bridge: Bridge,
@@ -60,6 +62,13 @@ impl Town {
         let (bridge, _) = Bridge::found(cluster, blueprint, &[]).await.unwrap();
         bridge.start_nodes().await.unwrap();
         Self { bridge, folder }
+    }
+
+    /// Keelchain mines only on demand. Turns are long enough for a lock's grace to last from 40 to 48
+    /// seconds, as [`LOCK_GRACE_MAX`] says. With the tests' usual turns it is 10, which is less than a
+    /// client may take to find a Quay that has restarted.
+    pub async fn with_long_grace() -> Self {
+        Self::with(|blueprint| blueprint.turn_ms = 2_000).await
     }
 
     pub async fn user(&self, name: &str) -> User {

@@ -8,7 +8,7 @@ import { join, resolve } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
 import type { Page } from "playwright-core";
-import { checkAccessible, DESKTOP, launch, PHONE, visit } from "../support/browser.ts";
+import { checkAccessible, DESKTOP, launch, PATIENCE_MS, PHONE, visit } from "../support/browser.ts";
 import { Devnet } from "../support/devnet.ts";
 
 const FERRY = process.env.FERRY ?? resolve("../../target/release/ferry");
@@ -27,7 +27,14 @@ test("a console shows its books to whoever has its token, and to nobody else", a
   const [devnet, browser] = [new Devnet(), await launch()];
   t.after(() => Promise.all([browser.close(), devnet.stop()]));
   await devnet.start(500);
-  await devnet.wallet("devnet/alice", ["deposit", "2", "--fast"]);
+  await devnet.advance(
+    () => devnet.wallet("devnet/alice", ["deposit", "2", "--fast", "--no-wait"]),
+    async () => {
+      const deadline = Date.now() + PATIENCE_MS;
+      while (!(await devnet.wallet("devnet/alice", ["balance"])).quay)
+        assert(Date.now() < deadline, "no lender advanced it");
+    },
+  );
   await devnet.wallet("devnet/alice", ["withdraw", "1"]);
   const books = [0, 1, 2, 3].map((index) => ferry(devnet, "operator", index, "books", "--json"));
   const payer = (await Promise.all(books)).findIndex((it) => JSON.parse(it).turnover[0].units > 0);

@@ -112,7 +112,6 @@ test("a browser deposits, sends and withdraws, and its words restore it elsewher
     );
   }));
 
-/** Reads the pixels of the code as it is drawn, with a decoder that isn't the encoder's. */
 test("a fast deposit shows its fee first, and is advanced by a lender", (t) =>
   inWorld(t, async ({ devnet, arrive }) => {
     const alice = await arrive(devnet.webUrl);
@@ -125,8 +124,10 @@ test("a fast deposit shows its fee first, and is advanced by a lender", (t) =>
     await alice.press("Review deposit");
     await alice.sees("at most 0.00024 coins");
     await checkAccessible(alice.page);
-    await alice.press("Confirm deposit");
-    await alice.sees("Arrived early", alice.crossing("Deposit of 2 coins").locator("summary"));
+    await devnet.advance(
+      () => alice.confirmDeposit(),
+      () => alice.sees("Arrived early", alice.crossing("Deposit of 2 coins").locator("summary")),
+    );
     await alice.balance("Quay", (units) => units > parseCoins("1.9996"));
 
     const fast = await alice.read("Deposit address");

@@ -13,9 +13,11 @@ test("a fast deposit is found again by its txid, and its page leads to all the r
     const words = await alice.createWallet();
     await alice.getTestCoins();
     await alice.press(alice.page.getByRole("radio", { name: "Fast" }));
-    await alice.deposit("2");
     const timeline = alice.crossing("Deposit of 2 coins");
-    await alice.sees("Arrived early", timeline.locator("summary"));
+    await devnet.advance(
+      () => alice.deposit("2"),
+      () => alice.sees("Arrived early", timeline.locator("summary")),
+    );
     const txid = await timeline.locator("dt:text-is('Payment') + dd a").textContent();
     const { account } = await devnet.wallet("twin", ["restore"], words);
     const bob = await devnet.wallet("bob", ["new"]);

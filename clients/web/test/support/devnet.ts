@@ -19,10 +19,12 @@ export class Devnet {
   readonly folder = mkdtempSync(join(tmpdir(), "ferry-web-"));
   readonly networkFile = join(this.folder, "devnet/network.json");
   readonly #children: ChildProcess[] = [];
+  #blockMs = 0;
   webUrl = "";
   relayUrl = "";
 
   async start(blockMs: number): Promise<void> {
+    this.#blockMs = blockMs;
     const place = ["--dir", join(this.folder, "devnet"), "--web", "127.0.0.1:0"];
     const line = await this.#firstLineOf([
       "devnet",
@@ -48,6 +50,18 @@ export class Devnet {
     const address = config.match(/^control = "(.*)"/m)?.[1];
     assert(address, "Keelchain's configuration names no control port");
     return await new Keelchain(address).call(method, params);
+  }
+
+  /**
+   * Has `pay` put a fast deposit in the mempool, mines it, and mines no more until `advanced` returns.
+   * A lender would otherwise race the mint.
+   */
+  async advance(pay: () => Promise<unknown>, advanced: () => Promise<unknown>): Promise<void> {
+    await this.control("setpace", "on_demand", 0);
+    await pay();
+    await this.control("mine", 1);
+    await advanced();
+    await this.control("setpace", "fixed", this.#blockMs);
   }
 
   /** Starts `ferry web`, and returns where it serves. */

@@ -131,6 +131,10 @@ export class User {
     await this.moveFrom("Keelchain");
     await this.type("Amount", coins);
     await this.press("Review deposit");
+    await this.confirmDeposit();
+  }
+
+  async confirmDeposit(): Promise<void> {
     await this.press("Confirm deposit");
     await this.sees(/^Your deposit of .* was sent/);
   }

@@ -10,6 +10,8 @@ use keel_client::Reorg;
 use pair::{CLAIMER, FUNDER, Market, REFUND_BLOCKS};
 use wallet::swaps::{CLAIM_BLOCKS, Stage, UNLOCK_BLOCKS};
 
+use super::user::Town;
+
 #[tokio::test(flavor = "multi_thread")]
 async fn either_side_may_be_killed_after_any_step_and_come_back_with_its_disk_or_only_its_words() {
     let cases = (0..6).flat_map(|step| [CLAIMER, FUNDER].map(|side| (step, side)));
@@ -126,7 +128,7 @@ async fn reorgs_of_three_and_tenfold_fees_cost_neither_side_its_coins() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_halt_of_quay_that_outlasts_both_timeouts_costs_neither_side_its_coins() {
-    let mut market = Market::open(3).await;
+    let mut market = Market::open_in(Town::with_long_grace().await, 3).await;
     let [claimed, wiped, abandoned] = [0, 1, 2];
     market.accept().await;
     market.round().await;

@@ -220,7 +220,10 @@ impl Pair {
 impl Market {
     /// Each claimer has locked, and the indexer lists that.
     pub async fn open(count: usize) -> Self {
-        let town = Town::with_no_blocks().await;
+        Self::open_in(Town::with_no_blocks().await, count).await
+    }
+
+    pub async fn open_in(town: Town, count: usize) -> Self {
         let index_urls = vec![playground::start_relay(&town.bridge).await.unwrap()];
         let public = &Public { index_urls, ..town.bridge.public.clone() };
         let all = Vec::from_iter((0..count).map(|_| [Side::new(public), Side::new(public)]));

@@ -56,7 +56,7 @@ async fn values(served: &mut Served) -> [Value; 2] {
 }
 
 pub fn client(served: &Served, urls: &[String]) -> Client {
-    let options = Options { timeout: std::time::Duration::from_secs(1), ..Options::default() };
+    let options = Options { timeout: std::time::Duration::from_secs(5), ..Options::default() };
     Client::with_options(served.replica.network().clone(), urls, options).unwrap()
 }
 

@@ -94,14 +94,23 @@ impl Database {
         Index::connect(&self.url, network).await.unwrap()
     }
 
-    pub async fn execute(&self, statement: impl Into<String>) {
+    /// It waits for a relay's transaction, however slow that is.
+    async fn writer(&self) -> AnyConnection {
         let mut write = AnyConnection::connect(&self.url).await.unwrap();
+        if self.engine == Engine::Sqlite {
+            sqlx::query("PRAGMA busy_timeout = 120000").execute(&mut write).await.unwrap();
+        }
+        write
+    }
+
+    pub async fn execute(&self, statement: impl Into<String>) {
+        let mut write = self.writer().await;
         sqlx::query(AssertSqlSafe(statement.into())).execute(&mut write).await.unwrap();
     }
 
     /// Changes the last byte of `text` in each entry that has it.
     pub async fn flip_a_bit_in_entries(&self, text: &[u8]) {
-        let mut write = AnyConnection::connect(&self.url).await.unwrap();
+        let mut write = self.writer().await;
         let rows = sqlx::query_as::<_, (i64, Vec<u8>)>("SELECT position, body FROM entries");
         for (position, mut body) in rows.fetch_all(&mut write).await.unwrap() {
             let Some(at) = body.windows(text.len()).position(|it| it == text) else { continue };

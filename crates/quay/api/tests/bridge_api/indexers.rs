@@ -1,7 +1,9 @@
 //! Whole indexers with a webhook: killed, cut off from their database, rebuilt, and started late.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::process::Stdio;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
@@ -173,8 +175,7 @@ impl Rig {
     /// The relay is killed when its handle is dropped.
     fn start(&mut self, upstream: &[String], trusted: &[String]) -> Child {
         let Self { keelchain_url, receiver_url, database: Database { url, .. }, .. } = &*self;
-        let listen =
-            node_runtime::listen(([127, 0, 0, 1], 0).into()).unwrap().local_addr().unwrap();
+        let listen = unused_address();
         let config = format!(
             "genesis_file = 'genesis'\ndata_dir = 'data'\napi_listen = '{listen}'\nupstream = {upstream:?}\n\
              keelchain_url = '{keelchain_url}'\nindex_url = '{url}'\ntrusted_indexers = {trusted:?}\n\
@@ -230,6 +231,14 @@ impl Rig {
         assert_eq!(taken.len(), EVENTS);
         assert!(newest["items"].as_array().unwrap().iter().all(|it| taken.contains(it)));
     }
+}
+
+/// Where a relay can listen later. A port of 127.0.0.1 that is free now may be another test's by then,
+/// so each process has a loopback address of its own, and ports that no outgoing connection is given.
+fn unused_address() -> SocketAddr {
+    static NEXT_PORT: AtomicU16 = AtomicU16::new(11_000);
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    ([127, high + 128, middle, low], NEXT_PORT.fetch_add(1, Ordering::Relaxed)).into()
 }
 
 async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
@@ -634,8 +643,7 @@ async fn a_relay_keeps_old_crossings_by_default_and_one_that_starts_late_raises_
     let (pruned, whole) = rig.pruned_and_whole().await;
     let (stop, folder) = (node_runtime::Shutdown::new(), rig.folder.path().to_owned());
     let start = |name: &str, upstream: &[String], rest: &str| {
-        let listen =
-            node_runtime::listen(([127, 0, 0, 1], 0).into()).unwrap().local_addr().unwrap();
+        let listen = unused_address();
         let config = format!(
             "genesis_file = 'genesis'\ndata_dir = '{name}'\napi_listen = '{listen}'\nupstream = {upstream:?}\n{rest}"
         );

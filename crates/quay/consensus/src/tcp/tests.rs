@@ -38,7 +38,10 @@ fn config(seat: usize) -> Config {
 
 /// Engines that are linked over loopback, and don't vote.
 async fn linked(context: &Context) -> [Started; 3] {
-    let listeners = [(); 3].map(|()| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
+    // A port of 127.0.0.1 could be another test's by the time that an engine binds it.
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    let own = Ipv4Addr::new(127, high + 128, middle, low);
+    let listeners = [(); 3].map(|()| TcpListener::bind((own, 0)).unwrap());
     let listens = listeners.map(|it| it.local_addr().unwrap());
     let peers = BTreeMap::from_iter((0..).map(Seat).zip(listens.map(PeerAddress::Ip)));
     let engine = async |seat: usize| {
