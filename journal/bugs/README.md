@@ -5,7 +5,7 @@ One file for each bug, with its cause and what was tried. *A limit* has no cure,
 
 component | open | in all
 --- | ---: | ---:
-[API and Rust client](#api-and-rust-client) | 0 | 32
+[API and Rust client](#api-and-rust-client) | 0 | 33
 [Founding and recovery](#founding-and-recovery) | 3 | 41
 [Indexer and webhooks](#indexer-and-webhooks) | 0 | 31
 [Lender](#lender) | 0 | 4
@@ -17,7 +17,7 @@ component | open | in all
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
 [Signing](#signing) | 4 | 15
 [Storage and syncing](#storage-and-syncing) | 3 | 44
-[Tests](#tests) | 10 | 20
+[Tests](#tests) | 10 | 21
 [TypeScript client](#typescript-client) | 0 | 60
 [Wallet](#wallet) | 2 | 87
 [Wallet service](#wallet-service) | 0 | 71
@@ -44,6 +44,7 @@ component | open | in all
 - [N351](N351-unproven-payments.md): A stranger's indexer can have a shop credit a forged or repeated payment
 - [N352](N352-cursor-misses-the-mint.md): Polling by cursor, or by CSV, never shows a deposit's mint
 - [N615](N615-shed-opening-not-retried.md): `ferry wallet deposit` gave up when its opening was shed
+- [NF1](NF1-a-slow-node-taken-for-a-holder.md): A client says "may still land" because it hung up on a slow node
 - [PC2](PC2-a-final-advance-changes.md): A deposit's `advanced` changes at its mint
 - [PC3](PC3-stream-payments-without-proofs.md): A wallet's stream gives payments with no proof
 - [PF12](PF12-quotes-and-fast-clocks.md): Quotes hide an outage of Keelchain while Quay's block time is ahead
@@ -715,6 +716,7 @@ component | open | in all
 - [N2602](N2602-second-checker-and-returned-fees.md): The second checker raised a false alarm at each returned fee
 - [N370](N370-slow-syncs-make-deposits-late.md): With 30 ms syncs on every node, `bad-week`'s deposits miss their limit
 - [N711](N711-a-burst-on-a-thin-quorum.md): When every quorum needs a thin link, a burst stalls Quay for far longer than its size explains
+- [NF2](NF2-ready-before-its-controls.md): The simulated Keelchain is ready before its controls listen
 - [OT17](OT17-a-commented-default-votes.md): A line shown as a default voted to halt Quay
 - [TV2](TV2-debits-after-a-restore-have-no-customer.md): After a restore, the guide's back end never debits the customers paid since the backup
 - [U32](U32-idle-tests-get-forty-minutes.md): A hung test was given forty minutes

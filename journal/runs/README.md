@@ -57,6 +57,7 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [Scenarios under rules 4](scenarios-under-rules-4.md) | January 2027: the smaller ones of `scenarios/check`, and how many withdrawals they excuse |
 | [Repeats and long runs](repeats-under-rules-4.md) | January 2027: the tests that have failed by chance, and 10,000 seeds, of which 44 failed |
 | [Repeats under rules 5](repeats-under-rules-5.md) | January 2027: 595 runs of cluster tests on a crowded machine, and the cause of each failure |
+| [Chance failures](chance-failures.md) | January 2027: what each test that failed on a starved machine depended on, and its cure |
 | [A review of changed tests](review-of-changed-tests-2027-01.md) | January 2027: the tests that changed after 59dbfd79, and the bugs that ended with no fix |
 | [Tests of the later fixes](tests-of-fixes-2027-01.md) | January 2027: which fixes were attacked, and the leads that are left |
 | [The procedures, with kills](procedures-with-kills.md) | January 2027: recovery, upgrades and rebuilds at a9c05e2b, with every node killed between the steps |
