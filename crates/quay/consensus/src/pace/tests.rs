@@ -47,7 +47,7 @@ fn leaders_that_waste_turns_get_few_until_they_mend() {
 
 #[test]
 fn a_leader_is_passed_over_by_all_or_none_whatever_each_has_counted_itself() {
-    let passes_over = |has_own_strike, accusers| {
+    let passes_over = |has_own_strike, accusers: u16| {
         let (mut pacer, mut against) = (pacer(), [0; SEQUENCERS as usize]);
         if has_own_strike {
             pacer.enter(View::new(1), Seat(0), true, SystemTime::UNIX_EPOCH);
