@@ -953,7 +953,7 @@ An independent review read every other change to an existing test, scenario, che
 | `pins.txt` | It gains locks, `holders_needed`, `largest` and a table of shares. A replica's own reader of outcomes changes. | As strict. No released variant moved |
 | `a_leader_beats_until_…`, `simulated::frontier`, `long_runs`, and the crew's vetoer | They follow a new field or constructor. | The same |
 | The users of every scenario | Arrivals that are already due are started 256 at a time by a task of their own, so a heavy load comes on time. The arrivals are the same, and waits still count from when each was due. `harness_late_ms` now includes their lateness. | An independent review: as strict, and heavier when the harness is behind. Each arrival keeps its draw and its coin |
-| `one_whose_last_messages_reach_only_some_…` | It is new, and its first draft allowed 1.5 s. [That was missed](bugs/N800-a-backlog-too-large-for-any-turn.md#where-it-stands), and it allows 2. | An independent review: **looser** than its draft, since the limit was raised after it failed. No older test gave way, and N800 records the miss |
+| `one_whose_last_messages_reach_only_some_…` | It is new, and its first draft allowed 1.5 s. [That was missed](bugs/N800-a-backlog-too-large-for-any-turn.md#a-voter-that-asks-the-dead), and it allows 2. | An independent review: **looser** than its draft, since the limit was raised after it failed. No older test gave way, and N800 records the miss |
 | `what_is_left_after_a_full_lot_waits_…` | `on_a_busy_bridge_less_than_a_full_lot_waits_…` replaces it, with more batches. | As exact, for the new rule |
 | `small_lots_are_claimed_once_the_trickle_ends` | Its withdrawals are four times as large, so that it fails without saving up. | Stricter |
 | `a_bare_quorum_that_waits_for_one_slow_voter_…` | It was new, and is dropped because the old rule passed it too. | **Looser** by that case. The one that stays also has a slowest voter |

@@ -2,7 +2,7 @@
 
 Component: sequencer and consensus
 Status: open
-Tests: none holds the stall to 1.5 s. The simulator's `pace` tests hold it to 2 s.
+Tests: none at full load; `ferry bench scenarios/lost-region.toml` shows it. The simulator's `pace` tests hold the stall to 1.5 s.
 
 The longest stalls are cured. It stays open because shorter ones and refusals remain: [run again](../runs/several-machines.md#nine-machines-again), nine machines stalled for 4.3 s and refused 38,095 requests.
 [With request streams](../runs/several-machines.md#with-request-streams), two runs stalled for 3.5 and 3.1 s, and refused 18,392 and 6,346, after [RS1](RS1-honest-leaders-lose-turns.md). [With that fixed](../runs/several-machines.md#with-the-turn-watch), three stalled for 1.4 to 1.7 s. Two refused nothing, and one refused 25,635 withdrawals.
@@ -81,7 +81,26 @@ The longest stall in seconds, with messages that take 40 to 120 ms, when the lea
 
 Drafts of the first two changes alone gave 1.0 to 1.1 s in the second row and 1.4 to 1.6 in the third, on three seeds. The other two were within the seeds' spread, so their gains are derived.
 
-## Where it stands
+## A voter that asks the dead
 
-**Four of those 30 stalls are still over 1.5 s.** A voter that the quorum needs lacks a block that the dead had helped to notarize. It asks before their echoes are missed, and if it picks one of them it waits 0.5 s. It can't skip the next view until it has that block.
-The test was first written with a limit of 1.5 s, which we could not meet. It has 2 s, which the old code fails.
+Four of those 30 stalls were still over 1.5 s, so the test's limit was raised to 2 s, against the rules. It is back at 1.5.
+
+A trace of every message showed why. A voter that the quorum needs lacks up to three blocks that the dead had helped to notarize, and can't skip the next view without them. It asks a random peer for each in turn, starting 0.2 s after the loss.
+Echoes are missed only after 0.6 s, so one question in four went to the dead, and cost 0.55 s. Others went to a peer that lacked the block too.
+
+**A node that has just fallen behind now asks only the four peers whose votes have come furthest**, and those level with them, but never the leader. The dead stopped voting first. Four include an honest one, and after a leader's timeout it asks everyone again.
+
+| the longest stall, s, on 13 seeds | before | after |
+| --- | --- | --- |
+| One voter misses the leader's last messages | 0.62 to **1.54** | 0.64 to 0.88 |
+| Three do, and the next two leaders are lost too | 1.15 to **1.59** | 0.83 to 1.29 |
+| The other three cases | 0.74 to 1.21 | 0.75 to 1.07 |
+
+| not chosen | why |
+| --- | --- |
+| End a fetch once its peer is known to have vanished | That is known only about when the fetch times out. |
+| Ask two peers at once | The resolver would blame one for the other's false answer. |
+| Every peer sends its last blocks to whoever didn't vote | Eight copies of up to five blocks, over the link of the voter that everyone waits for. |
+| Miss echoes sooner than 400 ms | A leader that is starved of CPU would lose its turn more often. |
+
+What remains is 0.6 to 0.8 s to miss the echoes, one hop for each dead leader, and three for the first block.

@@ -263,3 +263,7 @@ Two runs at `f0d63063`, with 2 cores for each sequencer and the same seeds and f
 | 70,000 | 3 | 52,000 | 4.5 | 2.9 | 53 ms |
 
 **Every request was answered within 5 s, but this was only about 1.3 times the capacity.** These machines, or this build, carried half as much again as the last. So twice the capacity with faults is still not shown.
+
+### Twice the capacity that the same machines showed
+
+The question: on machines whose capacity is measured first, does Quay keep 90% of it at twice that load, through faults, and answer every request within 10 s? It takes the same fourteen machines.

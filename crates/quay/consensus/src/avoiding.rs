@@ -1,4 +1,4 @@
-//! Keeps fetches away from peers that have vanished.
+//! Keeps fetches away from peers that have vanished, or may just have.
 //!
 //! A peer that loses its power closes no link, so the engine would go on asking it for missing blocks and
 //! certificates, and lose a timeout each time. That is just when voters lack the most.
@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use crate::answers::asks_for_repair;
 use crate::{Epochs, Status};
 
-/// The sending end of a resolver's channel. It refuses a question for a vanished peer, and the resolver
+/// The sending end of a resolver's channel. It refuses a question for an avoided peer, and the resolver
 /// then picks another at once.
 #[derive(Clone)]
 pub(crate) struct Avoiding<S> {
@@ -26,7 +26,7 @@ pub(crate) struct Avoiding<S> {
 /// A message about to be sent.
 pub(crate) struct Addressed<S> {
     sender: S,
-    has_vanished: bool,
+    is_avoided: bool,
 }
 
 impl<S: LimitedSender<PublicKey = PublicKey>> LimitedSender for Avoiding<S> {
@@ -36,8 +36,8 @@ impl<S: LimitedSender<PublicKey = PublicKey>> LimitedSender for Avoiding<S> {
     fn check(&mut self, to: Recipients<PublicKey>) -> Result<Self::Checked<'_>, SystemTime> {
         let seat =
             if let Recipients::One(peer) = &to { self.epochs.sitting().seat(peer) } else { None };
-        let has_vanished = seat.is_some_and(|seat| self.status.borrow().vanished.contains(&seat));
-        Ok(Addressed { sender: self.sender.check(to)?, has_vanished })
+        let is_avoided = seat.is_some_and(|seat| self.status.borrow().avoided.contains(&seat));
+        Ok(Addressed { sender: self.sender.check(to)?, is_avoided })
     }
 }
 
@@ -49,7 +49,7 @@ impl<S: CheckedSender<PublicKey = PublicKey>> CheckedSender for Addressed<S> {
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
-        if !self.has_vanished {
+        if !self.is_avoided {
             return self.sender.send(message, priority);
         }
         // One that has asked for something is only slow.

@@ -52,8 +52,8 @@ pub struct Status {
     pub is_far: bool,
     /// Whether the leader has just said that it has nothing to do. If so, no block is overdue.
     pub is_resting: bool,
-    /// The peers whose echoes have stopped, unless so many have that its own link may be the cause.
-    pub vanished: Vec<Seat>,
+    /// The peers that it asks for no block or certificate just now. A change wakes no watcher.
+    pub avoided: Vec<Seat>,
     /// Equivocation that it has seen.
     pub evidence: Arc<Vec<Evidence>>,
 }

@@ -98,7 +98,7 @@ impl<R: Runtime> Observer<R> {
         self.pacer.answered(peer, took);
         self.pacer.measured(round_trip);
         self.pace.set_stretch(self.pacer.stretch(), now);
-        self.show_vanished(now);
+        self.show_avoided(now);
         let view = View::new(self.status.borrow().view);
         self.check_leaders_echoes(view, now);
     }
@@ -116,10 +116,10 @@ impl<R: Runtime> Observer<R> {
         }
     }
 
-    fn show_vanished(&self, now: SystemTime) {
-        let vanished = self.pacer.vanished(now);
+    fn show_avoided(&self, now: SystemTime) {
         self.status.send_if_modified(|status| {
-            std::mem::replace(&mut status.vanished, vanished) != status.vanished
+            status.avoided = self.pacer.avoided(now);
+            false
         });
     }
 
@@ -137,7 +137,7 @@ impl<R: Runtime> Observer<R> {
         let (linked, now) = (self.linked_seats(), self.context.current());
         self.fetch_pace.set_stretch(self.pacer.fetch_stretch(&linked, now), now);
         self.show_rest(now);
-        self.show_vanished(now);
+        self.show_avoided(now);
         self.pacer.is_calm(now)
     }
 
@@ -174,6 +174,7 @@ impl<R: Runtime> Observer<R> {
                 if voter.is_some_and(|voter| self.pacer.endorsed(voter, vote.view())) {
                     self.pace.set_hurried(true);
                 }
+                self.show_avoided(self.context.current());
                 self.check_split();
             }
             Activity::Notarization(notarization) => {

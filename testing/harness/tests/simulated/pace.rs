@@ -95,7 +95,7 @@ fn a_region_that_vanishes_with_three_leaders_in_a_row_costs_less_than_two_timeou
 /// A machine that loses its power leaves each peer with another part of what it had sent. So a voter may
 /// have the leader's vote and not its block, or a proposal and not the requests that it names.
 #[test]
-fn one_whose_last_messages_reach_only_some_costs_less_than_a_views_timeout() {
+fn one_whose_last_messages_reach_only_some_costs_under_a_second_and_a_half() {
     simulate(12, LONG_TURN_MS, async |mut quay| {
         quay.network.wires.lock().delay = Duration::from_millis(40);
         quay.launch().await;
@@ -118,7 +118,7 @@ fn one_whose_last_messages_reach_only_some_costs_less_than_a_views_timeout() {
             quay.pass_ms(2_000).await;
         }
         println!("stalled for {stalls:?}");
-        assert!(stalls.iter().all(|stall| *stall < Duration::from_secs(2)), "{stalls:?}");
+        assert!(stalls.iter().all(|stall| *stall < Duration::from_millis(1_500)), "{stalls:?}");
         quay.settle(&[]).await;
     });
 }

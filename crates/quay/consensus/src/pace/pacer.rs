@@ -241,10 +241,33 @@ impl Pacer {
     }
 
     /// The peers that have vanished, or none if a quorum can't do without them.
-    pub fn vanished(&self, now: SystemTime) -> Vec<Seat> {
+    fn vanished(&self, now: SystemTime) -> Vec<Seat> {
         let seats = (0..self.strikes.len() as u16).map(Seat);
         let vanished = Vec::from_iter(seats.filter(|seat| self.has_vanished(*seat, now)));
         if vanished.len() <= self.spare { vanished } else { Vec::new() }
+    }
+
+    /// The peers that are not to be asked for a block or a certificate, since each that doesn't answer
+    /// costs a timeout.
+    ///
+    /// A node that has just fallen behind asks before it can know who has vanished. So it asks only those
+    /// whose votes have come furthest, who were the last to be heard, and who hold the blocks. They are
+    /// one more than can cheat. The leader is not among them: it votes first, even if it then vanishes.
+    pub fn avoided(&self, now: SystemTime) -> Vec<Seat> {
+        let mut avoided = self.vanished(now);
+        let was_level = self.endorsements.get(&self.me).is_some_and(|own| {
+            self.view.saturating_sub(Timing::LOOKAHEAD) <= *own
+                && now < self.entered + self.timing.leader_timeout
+        });
+        let Some(turn) = self.turn.as_ref().filter(|_| was_level) else { return avoided };
+        let peers = (0..self.strikes.len() as u16).map(Seat).filter(|seat| *seat != self.me);
+        let peers = Vec::from_iter(peers.filter(|seat| !avoided.contains(seat)));
+        let reach = |seat: &Seat| self.endorsements.get(seat).filter(|_| *seat != turn.leader);
+        let mut reaches = Vec::from_iter(peers.iter().map(reach));
+        reaches.sort_unstable();
+        let least = reaches.into_iter().nth_back(self.spare).flatten();
+        avoided.extend(peers.iter().filter(|seat| reach(seat) < least));
+        avoided
     }
 
     fn is_late(&self, peer: Seat, now: SystemTime) -> bool {

@@ -188,3 +188,33 @@ fn one_recent_skip_ends_a_bare_quorums_turn_at_once_and_no_other_quorums() {
     assert!(gives_up(3, 5) && gives_up(3, 2));
     assert!(!gives_up(3, 0) && !gives_up(2, 5) && !gives_up(4, 5));
 }
+
+/// Seat 11 and the three lost seats, of which 0 leads, last voted in view 5. The others' votes reach `views`.
+fn just_behind(views: [u64; 8]) -> Pacer {
+    let mut pacer = Pacer::new(Timing::new(Duration::from_secs(30)), Seat(11), 12, 9);
+    pacer.enter(View::new(6), Seat(0), true, SystemTime::UNIX_EPOCH);
+    for (seat, view) in [(0, 9), (1, 5), (2, 5), (11, 5)].into_iter().chain((3..).zip(views)) {
+        pacer.endorsed(Seat(seat), View::new(view));
+    }
+    pacer
+}
+
+fn asked(pacer: &Pacer, after_ms: u64) -> Vec<u16> {
+    let avoided = pacer.avoided(SystemTime::UNIX_EPOCH + Duration::from_millis(after_ms));
+    (0..11).filter(|seat| !avoided.contains(&Seat(*seat))).collect()
+}
+
+#[test]
+fn a_node_that_has_just_fallen_behind_asks_those_whose_votes_have_come_furthest() {
+    assert_eq!(asked(&just_behind([5, 8, 7, 8, 8, 8, 8, 6]), 100), [4, 6, 7, 8, 9]);
+    let with_cheats = just_behind([500, 501, 502, 8, 7, 7, 7, 7]);
+    assert_eq!(asked(&with_cheats, 100), [3, 4, 5, 6], "three cheats kept it from an honest peer");
+}
+
+#[test]
+fn one_that_stays_behind_asks_everyone() {
+    let mut pacer = just_behind([5, 8, 7, 8, 8, 8, 8, 6]);
+    assert_eq!(asked(&pacer, 1_200).len(), 11, "Quay stands still");
+    pacer.enter(View::new(10), Seat(0), true, SystemTime::UNIX_EPOCH);
+    assert_eq!(asked(&pacer, 100).len(), 11, "Quay goes on without it");
+}
