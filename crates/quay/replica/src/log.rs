@@ -16,7 +16,8 @@ const BLOCKS: Table = Table(1);
 const HANDOVERS: Table = Table(2);
 /// One row: the newest version of the rules that the log or the checkpoint may need.
 const RULES: Table = Table(3);
-/// Each block's certificate and light form. Light followers are served without reading any request.
+/// Each block's certificate and light form, as a long row. Light followers are served without reading
+/// any request.
 const LIGHT_BLOCKS: Table = Table(4);
 
 /// The form in which blocks are served.
@@ -114,17 +115,27 @@ fn add_handovers(batch: &mut Batch, handovers: &[CertifiedHeader]) -> Result<(),
     })
 }
 
+fn add_records(batch: &mut Batch, records: &[Record]) -> Result<(), Fault> {
+    for record in records {
+        let height = record.header().height.0.to_be_bytes();
+        batch.insert(BLOCKS, &height, &codec::encode(&record.stored()))?;
+        if let Some(light) = record.stored_light() {
+            batch.insert_long(LIGHT_BLOCKS, &height, &codec::encode(&light))?;
+        }
+    }
+    Ok(())
+}
+
 impl Log {
+    /// Adds `records`, all or none.
+    pub(crate) fn append(&self, records: &[Record]) -> Result<(), StoreError> {
+        Ok(self.0.write(|batch| add_records(batch, records))?)
+    }
+
     /// Adds `records` and drops those below `oldest`, all or nothing.
     pub(crate) fn write(&self, records: &[Record], oldest: QuayHeight) -> Result<(), StoreError> {
         Ok(self.0.write(|batch| {
-            for record in records {
-                let height = record.header().height.0.to_be_bytes();
-                batch.insert(BLOCKS, &height, &codec::encode(&record.stored()))?;
-                if let Some(light) = record.stored_light() {
-                    batch.insert(LIGHT_BLOCKS, &height, &codec::encode(&light))?;
-                }
-            }
+            add_records(batch, records)?;
             batch.remove_below(LIGHT_BLOCKS, &oldest.0.to_be_bytes())?;
             batch.remove_below(BLOCKS, &oldest.0.to_be_bytes())
         })?)
@@ -189,8 +200,11 @@ impl Log {
         height: QuayHeight,
         form: Form,
     ) -> Result<Option<Encoded>, StoreError> {
-        let table = if form == Form::Whole { BLOCKS } else { LIGHT_BLOCKS };
-        let Some(mut bytes) = self.0.get(table, &height.0.to_be_bytes())? else { return Ok(None) };
+        let row = match form {
+            Form::Whole => self.0.get(BLOCKS, &height.0.to_be_bytes())?,
+            Form::Light => self.0.get_long(LIGHT_BLOCKS, &height.0.to_be_bytes())?,
+        };
+        let Some(mut bytes) = row else { return Ok(None) };
         let ((certificate, _, ids), block): (Prefix, _) = match form {
             Form::Whole => codec::decode_prefix(&bytes)?,
             Form::Light => {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quay_state::{Header, State};
+use quay_state::{Header, QuayHeight, State};
 
 use crate::{Flush, attested::AttestedWriter, checkpoints::Checkpoints, log::Record};
 
@@ -20,13 +20,23 @@ pub(crate) struct Writer {
     pub(crate) unflushed: Vec<Record>,
     pub(crate) unflushed_bytes: u64,
     pub(crate) logged_rules: u32,
+    /// The log has no block below this, if it has been pruned in this run.
+    pub(crate) pruned_below: Option<QuayHeight>,
 }
 
 impl Writer {
     pub(crate) fn new(checkpoints: Checkpoints, logged_rules: u32) -> Self {
         let observer = Arc::new(|_: &State, _: &State, _: &Header| {});
-        let (attested, unflushed) = Default::default();
-        Self { observer, checkpoints, attested, unflushed, unflushed_bytes: 0, logged_rules }
+        let (attested, unflushed, unflushed_bytes, pruned_below) = Default::default();
+        Self {
+            observer,
+            checkpoints,
+            attested,
+            unflushed,
+            unflushed_bytes,
+            logged_rules,
+            pruned_below,
+        }
     }
 
     pub(crate) fn is_flush_due(&self, flush: Flush) -> bool {

@@ -8,6 +8,7 @@
 
 mod file;
 mod header;
+mod long_rows;
 mod memory;
 mod pages;
 mod reads;

@@ -117,8 +117,17 @@ pub(crate) fn write<T>(
     Ok(outcome)
 }
 
-pub(crate) fn get(database: &Database, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
-    look_up(&database.begin_read()?.open_table(ROWS)?, &table.key(key))
+/// The rows as one commit left them.
+pub(crate) struct Committed(redb::ReadOnlyTable<&'static [u8], &'static [u8]>);
+
+impl Committed {
+    pub(crate) fn of(database: &Database) -> Result<Self, Fault> {
+        Ok(Self(database.begin_read()?.open_table(ROWS)?))
+    }
+
+    pub(crate) fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
+        look_up(&self.0, &table.key(key))
+    }
 }
 
 fn look_up(

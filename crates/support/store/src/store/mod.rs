@@ -12,7 +12,7 @@ use redb::{Builder, Database, StorageBackend};
 use crate::memory::Memory;
 use crate::pages::{Damage, Watched};
 use crate::reads::Reads;
-use crate::rows::{self, LOSS};
+use crate::rows::{self, Committed, LOSS};
 use crate::{Batch, Error, Fault, Row, Table, contain, file, header};
 
 /// Rows are written once and rarely read, so the kernel's cache serves better than redb's.
@@ -109,7 +109,11 @@ impl Store {
 
     /// A row's value.
     pub fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
-        self.reads.run(|| self.attempt(|database| rows::get(database, table, key)))
+        self.read(|rows| rows.get(table, key))
+    }
+
+    pub(crate) fn read<T>(&self, job: impl Fn(&Committed) -> Result<T, Fault>) -> Result<T, Error> {
+        self.reads.run(|| self.attempt(|database| job(&Committed::of(database)?)))
     }
 
     /// A table's rows in the order of their keys, from `first` on. They are read a few at a time.
