@@ -4,6 +4,8 @@
 //! into a running hash, which is a row of the state. So one Merkle proof of that row checks every
 //! entry before it, and other blocks pay nothing. See `journal/light-operators.md`.
 
+use std::sync::OnceLock;
+
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
@@ -12,8 +14,20 @@ use crate::{bridge::BridgeEvent, codec};
 
 /// One block's facts, what the block did to operators' money, and its writes to the bridge's tables.
 /// The running hash covers these very bytes.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BridgeEntry(Blob);
+#[derive(Debug, Clone, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct BridgeEntry {
+    bytes: Blob,
+    /// A follower's client, its replica and its state each fold the entry, and share one hashing.
+    #[serde(skip)]
+    digest: OnceLock<Digest>,
+}
+
+impl PartialEq for BridgeEntry {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes == other.bytes
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct EntryContents<'a> {
@@ -28,19 +42,20 @@ struct EntryContents<'a> {
 impl BridgeEntry {
     /// The running hash after this entry, if it was `previous` before.
     pub fn fold_into(&self, previous: Digest) -> Digest {
-        Digest::of("quay/bridge-log", &(previous, Digest::of_encoded("quay/bridge-entry", &self.0)))
+        let own = self.digest.get_or_init(|| Digest::of_encoded("quay/bridge-entry", &self.bytes));
+        Digest::of("quay/bridge-log", &(previous, own))
     }
 
     /// Whether it says that the block at `height` made it.
     pub fn is_of(&self, height: QuayHeight) -> bool {
-        codec::decode_prefix::<QuayHeight>(&self.0).is_ok_and(|(own, _)| own == height)
+        codec::decode_prefix::<QuayHeight>(&self.bytes).is_ok_and(|(own, _)| own == height)
     }
 
     /// The block's [`crate::Body::facts`], and those of its events that change an operator's credit or
     /// take its bond.
     pub fn facts_and_events(&self) -> Result<(Option<Blob>, Vec<Event>), EntryError> {
         let ((_, facts, events), _) =
-            codec::decode_prefix::<(QuayHeight, Option<Blob>, Vec<BridgeEvent>)>(&self.0)?;
+            codec::decode_prefix::<(QuayHeight, Option<Blob>, Vec<BridgeEvent>)>(&self.bytes)?;
         Ok((facts, events.into_iter().map(Event::Bridge).collect()))
     }
 }
@@ -86,7 +101,7 @@ impl State {
         };
         let mut bytes = Vec::with_capacity(codec::encoded_bytes(&contents));
         codec::append(&mut bytes, &contents);
-        let entry = BridgeEntry(bytes.into());
+        let entry = BridgeEntry { bytes: bytes.into(), digest: OnceLock::new() };
         self.bridge_log.insert((), entry.fold_into(self.bridge_log()));
         Some(entry)
     }
@@ -100,7 +115,7 @@ impl State {
     ) -> Result<Self, EntryError> {
         let mut state = Self { time_ms, ..self.to_light() };
         if let Some(entry) = entry {
-            for (key, value) in codec::decode::<EntryContents>(&entry.0)?.writes {
+            for (key, value) in codec::decode::<EntryContents>(&entry.bytes)?.writes {
                 state.put_bridge_row(key, value.map(|value| &**value))?;
             }
             state.bridge_log.insert((), entry.fold_into(self.bridge_log()));
