@@ -1,4 +1,4 @@
-//! Not asking about the mempool while other operators' Payouts wait in it.
+//! Not asking about the mempool while a batch is still other operators' to pay.
 //!
 //! Bitcoin Core has no call that waits for an eviction, so somebody must keep asking. Those at the
 //! head of a batch's line do. One further back would leave the batch to them for a while anyway, so
@@ -19,17 +19,23 @@ pub(super) struct Lull {
 }
 
 impl Lull {
-    /// The lull that follows a turn, if that found a good Payout for every batch which it may pay.
+    /// The lull that follows a turn, if every batch that it may pay has a good Payout, or has others
+    /// ahead of it in line whose time is not up.
     pub(super) fn after(turn: &DecisionTurn, races: &Races, open: &[OpenBatch]) -> Option<Self> {
-        races.are_all_attended().then_some(())?;
+        let now_ms = turn.observation.now_ms;
         let (mut batons, mut least_ms) = (Vec::new(), u64::MAX);
         for open in open.iter().filter(|it| turn.observation.may_pay(turn.keys.id, it.batch)) {
             let spending = turn.mempool.spendings.get(&open.baton.outpoint);
-            least_ms = least_ms.min(delay_ms(turn, *open, 1, races.quay_pace.lag_ms()));
-            (least_ms > 0 && matches!(spending, Some(Spending::Waiting(_)))).then_some(())?;
+            let left_ms = match (spending?, races.turn_ms(&open.baton.outpoint)) {
+                (_, Some(turn_ms)) => turn_ms.saturating_sub(now_ms),
+                (Spending::Waiting(_), None) => delay_ms(turn, *open, 1, races.quay_pace.lag_ms()),
+                (Spending::Unspent | Spending::Mined, None) => 0,
+            };
+            least_ms = least_ms.min(left_ms);
+            (least_ms > 0).then_some(())?;
             batons.push(open.baton.outpoint);
         }
-        let until_ms = turn.observation.now_ms.saturating_add(least_ms / LOOKS_A_DELAY);
+        let until_ms = now_ms.saturating_add(least_ms / LOOKS_A_DELAY);
         Some(Self { batons, until_ms })
     }
 
