@@ -12,6 +12,7 @@ use super::load::Users;
 use super::meter;
 use super::stage::BenchStage;
 use crate::bridge::{OPERATOR, SEQUENCER};
+use crate::cluster::Cluster;
 
 pub(super) const TIMELINE_FILE: &str = "timeline.csv";
 /// How many nodes of a role are asked. A column has their median, and is empty if none answered.
@@ -83,12 +84,21 @@ async fn columns(stage: &BenchStage, users: &Users, block: u32) -> Vec<(String, 
     for (role, usage) in meter::usage(&stage.bridge.cluster) {
         columns.push((format!("{role}_cpu_ms_total"), Some(usage.cpu.as_millis() as u64)));
     }
+    columns.extend(median_operator(&stage.bridge.cluster));
     let of_roles = METRICS.map(async |(role, names)| {
         let pages = metrics_of(stage, role).await;
         Vec::from_iter(names.iter().map(|name| (format!("{role}_{name}"), median(&pages, name))))
     });
     columns.extend(join_all(of_roles).await.into_iter().flatten());
     columns
+}
+
+/// Most operators are light, and a role's total would hide them behind the full ones.
+fn median_operator(cluster: &Cluster) -> [(String, Option<u64>); 2] {
+    let all = Vec::from_iter(cluster.nodes_of(OPERATOR).into_iter().map(|id| cluster.usage(id)));
+    let cpu_ms = median_of(all.iter().map(|it| it.cpu.as_millis() as u64));
+    let rss_mib = median_of(all.iter().map(|it| it.rss_bytes >> 20));
+    [("median_operator_cpu_ms_total".into(), cpu_ms), ("median_operator_rss_mib".into(), rss_mib)]
 }
 
 /// The metrics of the role's first few nodes, if they come within half a block.
@@ -106,7 +116,11 @@ async fn metrics_of(stage: &BenchStage, role: &str) -> Vec<HashMap<String, u64>>
 }
 
 fn median(pages: &[HashMap<String, u64>], name: &str) -> Option<u64> {
-    let mut values = Vec::from_iter(pages.iter().filter_map(|page| page.get(name).copied()));
+    median_of(pages.iter().filter_map(|page| page.get(name).copied()))
+}
+
+fn median_of(values: impl Iterator<Item = u64>) -> Option<u64> {
+    let mut values = Vec::from_iter(values);
     values.sort_unstable();
     values.get(values.len() / 2).copied()
 }

@@ -32,6 +32,8 @@ pub struct Usage {
     pub cpu: Duration,
     /// The most memory that was resident at once.
     pub peak_rss_bytes: u64,
+    /// The memory that is resident now.
+    pub rss_bytes: u64,
 }
 
 impl Usage {
@@ -43,19 +45,25 @@ impl Usage {
         // The command's name may hold spaces; `utime` and `stime` are the 12th and 13th after it.
         let after_name = stat.rsplit(')').next().unwrap_or_default();
         let ticks: u64 = after_name.split_whitespace().skip(11).take(2).map(number).sum();
-        let peak_kib = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1);
+        let bytes = |name| {
+            let kib = status.split_whitespace().skip_while(|word| *word != name).nth(1);
+            kib.map_or(0, number) * 1024
+        };
         Self {
             cpu: Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()),
-            peak_rss_bytes: peak_kib.map_or(0, number) * 1024,
+            peak_rss_bytes: bytes("VmHWM:"),
+            rss_bytes: bytes("VmRSS:"),
         }
     }
 
-    /// The use of two processes together: their times add up, and the higher peak counts.
+    /// The use of two processes together: their times add up, the higher peak counts, and `other`
+    /// is the one that is resident now.
     #[must_use]
     pub fn and(self, other: Self) -> Self {
         Self {
             cpu: self.cpu + other.cpu,
             peak_rss_bytes: self.peak_rss_bytes.max(other.peak_rss_bytes),
+            rss_bytes: other.rss_bytes,
         }
     }
 }
