@@ -96,6 +96,6 @@ async fn keep_comparing(nodes: Weak<Nodes>) {
         nodes.move_on(chosen, next, "it is silent, or lacks a block that the other has");
         best_before = best;
         drop(nodes);
-        tokio::time::sleep(COMPARISON_GAP).await;
+        tasks::tick(COMPARISON_GAP).await;
     }
 }

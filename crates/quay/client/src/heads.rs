@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::RwLock;
 use quay_proof::{CertifiedHeader, Succession};
 use quay_state::QuayHeight;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::error::{Failure, Fork};
@@ -18,6 +19,8 @@ const MAX_HEADS: usize = 1024;
 pub(crate) struct Heads {
     checked: RwLock<Checked>,
     fork: OnceLock<Arc<Fork>>,
+    /// Told when the floor may have risen, and of a fork.
+    news: Notify,
 }
 
 #[derive(Default)]
@@ -35,6 +38,17 @@ impl Heads {
     pub(crate) fn floor(&self) -> QuayHeight {
         let checked = self.checked.read();
         checked.given.max(checked.proven)
+    }
+
+    /// Waits until the floor is above `height`, or a fork is known.
+    pub(crate) async fn passed(&self, height: QuayHeight) {
+        loop {
+            let news = self.news.notified();
+            if self.floor() > height || self.fork.get().is_some() {
+                return;
+            }
+            news.await;
+        }
     }
 
     /// The date of the highest header that is cached, or 0.
@@ -55,12 +69,14 @@ impl Heads {
     pub(crate) fn raise_floor(&self, height: QuayHeight) {
         let mut checked = self.checked.write();
         checked.given = checked.given.max(height);
+        self.news.notify_waiters();
     }
 
     /// Raises the floor to a height that the newest known committee has certified.
     pub(crate) fn recall(&self, height: QuayHeight) {
         let mut checked = self.checked.write();
         checked.proven = checked.proven.max(height);
+        self.news.notify_waiters();
     }
 
     /// Ends the newest known committee's epoch at height `last`, and forgets whatever it certified
@@ -69,6 +85,7 @@ impl Heads {
         let mut checked = self.checked.write();
         checked.proven = last;
         checked.by_height.retain(|height, _| *height <= last);
+        self.news.notify_waiters();
     }
 
     pub(crate) fn fork(&self) -> Option<Arc<Fork>> {
@@ -81,7 +98,9 @@ impl Heads {
         first: Arc<CertifiedHeader>,
         second: Arc<CertifiedHeader>,
     ) -> Failure {
-        Failure::Fork(self.fork.get_or_init(|| Arc::new(Fork { first, second })).clone())
+        let fork = self.fork.get_or_init(|| Arc::new(Fork { first, second })).clone();
+        self.news.notify_waiters();
+        Failure::Fork(fork)
     }
 
     /// Checks a header's certificate, unless the header is known, and raises the floor to it.
@@ -107,6 +126,7 @@ impl Heads {
             return Err(self.report(rival.clone(), head));
         }
         checked.proven = checked.proven.max(height);
+        self.news.notify_waiters();
         checked.by_height.insert(height, head.clone());
         if checked.by_height.len() > MAX_HEADS {
             checked.by_height.pop_first();

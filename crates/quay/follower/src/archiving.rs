@@ -11,7 +11,7 @@ use quay_state::bridge::Archive;
 use quay_state::{Entry, State};
 use replica::Replica;
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tasks::tick;
 
 use crate::OtherNodes;
 
@@ -78,7 +78,7 @@ pub fn keep_archive(
                 if written.is_ok() || !monitor.is_raised(Alarm::DiskFailed) {
                     monitor.note_round(DUTY, written);
                 }
-                sleep(WRITING_GAP).await;
+                tick(WRITING_GAP).await;
             }
         };
         Box::pin(async {
@@ -115,7 +115,7 @@ async fn keep_filling(
     loop {
         // The newest leaves get their turn to be written first.
         let whole = replica.head().state().archive().clone();
-        sleep(SEARCH_GAP).await;
+        tick(SEARCH_GAP).await;
         let Ok(gaps) = store.gaps(whole.leaves).await else { continue };
         let bounds = gaps.iter().map(|gap| json!({ "first": gap.start, "last": gap.end - 1 }));
         monitor.show("archive_gaps", Value::from_iter(bounds));

@@ -195,7 +195,7 @@ impl Follower {
     /// A poll can show that it is level, though no further block comes.
     async fn keep_reporting_while_behind(&self, freshness: &Freshness) -> Result<(), Trouble> {
         loop {
-            tokio::time::sleep(POLL_GAP).await;
+            tasks::tick(POLL_GAP).await;
             if !self.caught_up.is_met() {
                 self.report(freshness);
             }
@@ -206,7 +206,7 @@ impl Follower {
     /// has stopped, though no block comes.
     async fn keep_flushing(&self) -> Result<(), Trouble> {
         loop {
-            tokio::time::sleep(FLUSH_GAP).await;
+            tasks::tick(FLUSH_GAP).await;
             let replica = self.replica.clone();
             // A needless flush would wait for the writer on one more thread, with a heap of its own.
             if replica.durable_height() < replica.head().height() || replica.stopped().is_some() {

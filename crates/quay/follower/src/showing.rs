@@ -20,7 +20,7 @@ pub(crate) async fn show_while_stalled(replica: Replica, upstream: Client) {
         if let Some(head) = head.filter(|_| older == height && !upstream.is_quay_resting()) {
             upstream.show_to_those_behind(&head).await;
         }
-        tokio::time::sleep(GAP).await;
+        tasks::tick(GAP).await;
     }
 }
 

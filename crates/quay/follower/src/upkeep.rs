@@ -75,7 +75,7 @@ pub fn heed_rules(
                 let stopped = tokio::task::spawn_blocking(move || replica.heed(upgrades)).await;
                 return stopped.ok().and_then(Result::err).unwrap_or(unknown.into());
             }
-            tokio::time::sleep(RULES_CHECK_GAP).await;
+            tasks::tick(RULES_CHECK_GAP).await;
         }
     })
 }

@@ -50,6 +50,6 @@ pub(crate) async fn keep_checking(
         }
         warning.note(&upgrades.check_prepared(RULES_VERSION));
         alarm.note(&upgrades.check_known(RULES_VERSION));
-        tokio::time::sleep(PAUSE).await;
+        tasks::tick(PAUSE).await;
     }
 }

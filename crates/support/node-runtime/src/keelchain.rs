@@ -61,7 +61,7 @@ impl Monitor {
             let is_lost = silent_since.is_some_and(|since| since.elapsed() >= OUTAGE_MAX);
             let reason = outcome.err().filter(|_| is_lost).map(|error| error.to_string());
             self.set(Alarm::KeelchainLost, CHECK, reason);
-            tokio::time::sleep(CHECK_GAP).await;
+            tasks::tick(CHECK_GAP).await;
         }
     }
 

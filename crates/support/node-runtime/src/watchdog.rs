@@ -61,7 +61,7 @@ impl Watchdog {
     ) {
         loop {
             self.note(&check().await);
-            tokio::time::sleep(CHECK_GAP.max(self.patience / 10)).await;
+            tasks::tick(CHECK_GAP.max(self.patience / 10)).await;
         }
     }
 }

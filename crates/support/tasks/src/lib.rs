@@ -1,6 +1,8 @@
 //! Spawning tasks that can't die unseen. A panic ends only its own task, so a node would otherwise go
 //! on without it, and look healthy.
 
+mod ticks;
+
 use std::panic::{AssertUnwindSafe, Location, resume_unwind};
 use std::sync::OnceLock;
 
@@ -11,6 +13,7 @@ use std::sync::OnceLock;
 /// Write `#[boxed(?Send)]` if the future isn't `Send`. See `journal/build-time.md`.
 pub use async_recursion::async_recursion as boxed;
 use futures::FutureExt;
+pub use ticks::tick;
 use tokio::task::JoinHandle;
 
 static FIRST_CRASH: OnceLock<&Location<'static>> = OnceLock::new();

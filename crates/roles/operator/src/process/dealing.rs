@@ -18,7 +18,7 @@ pub(super) async fn run(
     monitor: Monitor,
 ) {
     while replica.stopped().is_none() {
-        tokio::time::sleep(PAUSE).await;
+        tasks::tick(PAUSE).await;
         if !monitor.is_ready() {
             continue;
         }

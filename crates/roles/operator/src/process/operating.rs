@@ -77,7 +77,7 @@ impl Node {
                 _readers = Some(self.shares.read(self.keys.keypair, &peers)?);
                 known = peers;
             }
-            tokio::time::sleep(ADDRESS_PAUSE).await;
+            tasks::tick(ADDRESS_PAUSE).await;
         }
     }
 }

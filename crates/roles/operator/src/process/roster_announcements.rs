@@ -36,7 +36,7 @@ pub(super) async fn run(
 ) {
     let (mut buried, mut looked) = (Buried::default(), None);
     while !unposted.is_closed() {
-        tokio::time::sleep(PAUSE).await;
+        tasks::tick(PAUSE).await;
         let head = replica.head();
         let state = head.state();
         buried.follow(state);

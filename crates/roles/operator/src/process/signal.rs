@@ -20,6 +20,6 @@ pub(super) async fn run(
             let signal = signer.sign(Amount::ZERO, BridgeAction::Signal { version }.into());
             monitor.note_attempt("signalling its rules", (), quay.submit(signal).await);
         }
-        tokio::time::sleep(PAUSE).await;
+        tasks::tick(PAUSE).await;
     }
 }

@@ -30,6 +30,6 @@ pub(super) async fn keep_in_touch(replica: Replica, quay: Client, founders: Vec<
         }
         // Held through the sleep, it would keep a second's worth of replaced rows in memory.
         drop(head);
-        tokio::time::sleep(GAP).await;
+        tasks::tick(GAP).await;
     }
 }

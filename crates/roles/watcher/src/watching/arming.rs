@@ -35,7 +35,10 @@ impl Arming {
         claims.retain(|claim| claim.challenge.is_none());
         let mut lacking = BTreeSet::from_iter(claims.iter().map(|claim| claim.lot));
         let (mirror, lots) = (mirror.clone(), Vec::from_iter(lacking.iter().copied()));
-        let graphs = spawn_blocking(move || mirror.find_all(&lots)).await?;
+        let graphs = match lots.is_empty() {
+            true => HashMap::new(),
+            false => spawn_blocking(move || mirror.find_all(&lots)).await?,
+        };
         lacking.retain(|lot| !graphs.contains_key(lot));
         claims.retain(|claim| graphs.contains_key(&claim.lot));
         Ok(Self { graphs: Arc::new(graphs), waiting: claims.into_iter(), lacking })

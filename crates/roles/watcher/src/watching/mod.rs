@@ -153,7 +153,7 @@ impl Watcher {
             sources.push(Source::Proven(self.quay.clone()));
         }
         loop {
-            tokio::time::sleep(STAND_IN_GAP).await;
+            tasks::tick(STAND_IN_GAP).await;
             match monitor.is_raised(Alarm::DiskFailed) {
                 true => self.mirror.fetch_stand_ins(&sources).await,
                 false => *self.mirror.stand_ins.lock() = Default::default(),

@@ -129,7 +129,7 @@ pub(crate) struct Limiter {
     refusals: Arc<Semaphore>,
     accepted: AtomicU64,
     refused: AtomicU64,
-    arrivals: Notify,
+    charges: Notify,
 }
 
 /// The connection that a call came on. [`serve`](crate::serve) puts it in each request's extensions.
@@ -189,6 +189,10 @@ impl Account {
         self.lines.keys().next().copied().map(Reverse)
     }
 
+    fn is_unsampled(&self) -> bool {
+        self.past_bytes == 0 && self.held_bytes() <= UNSAMPLED_BYTES
+    }
+
     fn held_bytes(&self) -> usize {
         self.lines.values().map(|line| line.held_bytes()).sum()
     }
@@ -206,16 +210,16 @@ impl Limiter {
             refusals: Arc::new(Semaphore::new(REFUSALS_MAX)),
             accepted: AtomicU64::new(0),
             refused: AtomicU64::new(0),
-            arrivals: Notify::new(),
+            charges: Notify::new(),
         })
     }
 
-    /// Notes what each party holds, for ever. A server with no callers, as a console
-    /// mostly is, is not woken for that.
+    /// Notes what each party holds, for ever. While no sample would count, only a new charge can
+    /// change that, so an idle server sleeps until one.
     pub(crate) async fn keep_sampling(self: Arc<Self>) {
         loop {
-            if self.accounts.lock().is_empty() {
-                self.arrivals.notified().await;
+            if self.accounts.lock().values().all(Account::is_unsampled) {
+                self.charges.notified().await;
             }
             tokio::time::sleep(Duration::from_millis(fastrand::u64(SAMPLE_GAP_MS))).await;
             self.sample();
@@ -283,7 +287,6 @@ impl Limiter {
             backpressure: Backpressure::default(),
         });
         account.lines.insert(line.serial, line.clone());
-        self.arrivals.notify_one();
         Caller { limiter: self.clone(), line, listening: Arc::default(), in_use: None }
     }
 }
@@ -373,6 +376,7 @@ impl Caller {
 
     fn hold(&self, size_bytes: usize) -> Share {
         self.line.held_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+        self.limiter.charges.notify_one();
         Share { line: self.line.clone(), size_bytes, permit: None, _in_use: self.in_use.clone() }
     }
 
