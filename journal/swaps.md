@@ -58,6 +58,7 @@ A claimer that has shown its secret must claim however late it is, and one that 
 | --- | --- |
 | The claimer keeps a funding that was dropped, and has it mined after its lock has returned | This is the subtle one, since a claim never expires. A funding that is not mined by its block is cancelled. A funder that has lost its disk too finds the lock through an indexer, and cancels at once. |
 | The claimer pins a funding that waits, under a large child, so that it can't be cancelled | It can spend no output of it but by showing the secret. At first it could spend its marker ([MV1](bugs/MV1-a-claimer-can-pin-the-funding.md)). |
+| The claimer names a coin that a reorg then undoes, so that the funding can't be cancelled | No other coin joins one that is not buried. At first it took the whole funding ([NL2](bugs/NL2-a-funding-that-cant-be-cancelled.md)). |
 | The claimer shows its secret at the last moment, against the refund | The funder sees it in the mempool or a block, and has 144 blocks and the grace to unlock. |
 | The funder pays late, so that the claim would race the refund | The claimer claims only a funding that was mined in time, and first shows its secret only with 36 blocks left. |
 | The funder sees a claim that is then dropped, and waits | The claimer sends it again, with or without its disk. With its note, it does so at any depth and any height. |

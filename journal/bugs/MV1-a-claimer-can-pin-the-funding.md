@@ -18,3 +18,16 @@ The claimer's marker was new, and in no release. Until then only a claim could s
 ## Fix
 
 A marker's key is now one that nobody holds, and the wallet's key is only committed to. Markers were never meant to be spent, so nothing is lost.
+
+## Review
+
+An independent attack read every output of a funding, and found no pin.
+
+| output | why the claimer can't spend it unnoticed |
+| --- | --- |
+| A marker | Nobody holds its key, and its only leaf ends in a push of zero. The claimer's key enters that leaf only as a hash. |
+| The swap's output | The funder builds both leaves. The claim takes a secret of exactly 32 bytes, which is the witness's first item, so the funder reads it. |
+| The change | It is the funder's, whose wallet spends only confirmed coins. |
+
+`a_claimer_that_pins_a_waiting_funding_pays_for_it` has the claimer hang its claim on a late funding, and the funder unlocks with that secret. The child was of the usual size.
+The attack did find another way to keep a funder from cancelling, [NL2](NL2-a-funding-that-cant-be-cancelled.md).

@@ -168,3 +168,24 @@ async fn a_service_swaps_once_each_way_through_a_kill_and_its_feed_proves_both()
     let sources = feed.iter().filter(|entry| !entry["leg"].is_null()).map(|entry| &entry["source"]);
     assert_eq!(Vec::from_iter(sources), [&lock, &other_lock]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_service_learns_how_a_swap_ended_that_the_command_line_has_finished() {
+    let firm = Firm::within(Town::with_no_blocks().await).await;
+    let (town, (maker, _)) = (&firm.town, trader(&firm.town, "maker").await);
+    let (mut making, url) = make(&maker, "").await;
+    let options = format!("--maker {url}");
+    let mut server = Server::start(&firm.user, &options).await;
+    let order = json!({ "direction": "out", "amount": 5_000_000 });
+    let begin = async || server.api.post("/v1/swaps/a", order.clone()).await["lock"].take();
+    let lock = until(async || begin().await.as_str().map(str::to_owned)).await;
+    server.process.kill().await.unwrap();
+    making.kill().await.unwrap();
+    town.bridge.controls.clear_mempool().await.unwrap();
+    maker.run(&format!("lock decline {lock}")).await;
+    assert_eq!(firm.user.run("swap finish").await["swaps"][0]["state"], "returned");
+
+    let server = Server::start(&firm.user, &options).await;
+    until(async || (server.api.get("/v1/swaps/a").await["state"] == "returned").then_some(()))
+        .await;
+}

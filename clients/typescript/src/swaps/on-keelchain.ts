@@ -3,7 +3,7 @@
 import { hex } from "@scure/base";
 import type { Addresses } from "../addresses.ts";
 import { FerryError } from "../errors.ts";
-import type { Keelchain } from "../keelchain/client.ts";
+import type { Keelchain, Unspent } from "../keelchain/client.ts";
 import { scriptOf } from "../keelchain/scripts.ts";
 import {
   type Coin,
@@ -125,6 +125,17 @@ export class SwapSender {
     return feeOf(draftAt(await this.bridge.keelchain.feeRate(this.bridge.params)));
   }
 
+  /** The first of `free` that a funding of `amount` can begin with: it is enough alone, or is buried. */
+  async ableToFund(free: Coin[], amount: number): Promise<Coin | undefined> {
+    const { height, unspents } = await this.addresses.scan();
+    const buried = new Set(unspents.filter((coin) => this.#isBuried(coin, height)).map(outpointOf));
+    return free.find((coin) => coin.value > amount || buried.has(outpointOf(coin)));
+  }
+
+  #isBuried({ height }: Unspent, tip: number): boolean {
+    return height !== null && tip - height + 1 >= this.bridge.params.burial_blocks;
+  }
+
   /** The claim or the refund, whichever is this side's. It pays the wallet's first address. */
   #spendOf(swap: Swap, coin: Coin, feeRate: number): Draft {
     const { script, controlBlock } = outputOf(swap);
@@ -142,15 +153,22 @@ export class SwapSender {
 
   /** Drafts a transaction whose first input is the swap's coin. It may also spend the `replaced` one's. */
   async #drafter(swap: Swap, outputs: Output[], replaced: string[]) {
-    const { unspents } = await this.addresses.scan();
+    const { height, unspents } = await this.addresses.scan();
     const first = unspents.find((coin) => outpointOf(coin) === swap.coin);
     if (!first) throw new FerryError("the swap's coin is not one of this wallet's");
     const reused = unspents.filter((coin) => replaced.includes(outpointOf(coin)));
-    const others = [...reused, ...(await this.freeCoins())];
+    // Only a spend of the swap's coin cancels a funding. If a reorg undid that coin, its payer could keep
+    // the funding until the lock had returned, so no other coin is staked on one that isn't buried.
+    const { burial_blocks } = this.bridge.params;
+    const isAlone = outputs.length > 0 && !this.#isBuried(first, height);
+    const others = isAlone ? [] : [...reused, ...(await this.freeCoins())];
+    const lack = isAlone
+      ? `the swap's coin is too small, and no other can join it until it is ${burial_blocks} blocks deep`
+      : "the wallet has too few coins on Keelchain";
     const script = this.addresses.nextChange(unspents);
     return (feeRate: number): Draft => {
       const draft = payment({ script, required: [first], others, feeRate }, outputs);
-      if (!draft) throw new FerryError("the wallet has too few coins on Keelchain");
+      if (!draft) throw new FerryError(lack);
       return draft;
     };
   }

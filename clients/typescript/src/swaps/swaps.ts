@@ -156,7 +156,12 @@ export class Swaps {
     const [{ amount, receives }, { keys, account }] = [deal, this.wallet];
     const free = (await this.#freeCoins()).sort((one, other) => other.value - one.value);
     if (total(free) <= amount) throw new FerryError("the wallet has too few coins on Keelchain");
-    const [coin, key] = [outpointOf(free[0]!), keys.refundKey];
+    const first = await this.#sender.ableToFund(free, amount);
+    if (!first)
+      throw new FerryError(
+        "nothing was sent: no coin is enough alone, so wait until one is buried",
+      );
+    const [coin, key] = [outpointOf(first), keys.refundKey];
     const id = await maker.lock({ amount, receives, account: keys.accountKey, key, coin });
     const lock = await this.bridge.locks.get(id);
     if (lock?.to !== account) throw new FerryError("nothing was sent: Quay has no such lock");

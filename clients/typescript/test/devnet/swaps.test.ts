@@ -179,6 +179,18 @@ test("a swap in is unlocked by a copy that has only the words", async () => {
   await assertMoved(words, -amount);
 });
 
+test("a funding joins other coins only to one that no reorg can undo", async () => {
+  const wallet = copyOf(newMnemonic());
+  const gift = { address: wallet.keys.address, units: 0.75 * amount };
+  await controls.call("faucet", [[gift, gift], true]);
+  const order = { direction: "in", maker, amount } as const;
+  await assert.rejects(wallet.swaps.begin(order), /wait until one is buried/);
+  await mine(5);
+  const lock = await wallet.swaps.begin(order);
+  await reach(wallet, "locked");
+  assert.equal((await keelchain.transaction(await fundingOf(lock))).inputs.length, 2);
+});
+
 test("if the maker stops, a copy takes a funding back, and cancels one that was dropped", async () => {
   const begin = async (words: string) => {
     const wallet = copyOf(words);

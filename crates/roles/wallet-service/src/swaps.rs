@@ -21,6 +21,8 @@ use wallet::{
 use crate::invalid::Invalid;
 
 const NOTE_PREFIX: &str = "service-";
+/// The service's own copy of each swap that it has not seen end. The command line deletes the shared note.
+const OPEN_PREFIX: &str = "open-";
 
 /// Coins to move between the account and the service's own Keelchain wallet.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -115,7 +117,8 @@ impl Swaps {
         bridge: Bridge,
     ) -> anyhow::Result<Self> {
         let folder = notes_folder(wallet, &bridge);
-        let (swapper, notes) = (Swapper::open(bridge, keys, &folder)?, Notes::open(&folder)?);
+        let (mut swapper, notes) = (Swapper::open(bridge, keys, &folder)?, Notes::open(&folder)?);
+        notes.all(OPEN_PREFIX)?.into_iter().for_each(|copy| swapper.follow(copy));
         let begun = notes.all::<Swap>(NOTE_PREFIX)?.into_iter();
         let keys = begun.filter_map(|swap| Some((swap.lock?, swap.key))).collect();
         let desk = Mutex::new(Desk { swapper, keys, rounds_to_search: Some(0) });
@@ -145,6 +148,9 @@ impl Swaps {
             })?;
             if let Some(why) = taken.refusal {
                 tracing::warn!(key, "the maker may not pay: {why:#}");
+            }
+            if let Some(copy) = desk.swapper.copy_of(taken.lock) {
+                self.notes.save(&format!("{OPEN_PREFIX}{}", taken.lock), &copy)?;
             }
             (swap.lock, swap.state) = (Some(taken.lock), Some(Stage::Locked));
             self.notes.save(&note_of(key), &swap)?;
@@ -180,7 +186,12 @@ impl Swaps {
             let keelchain_amount = Some(progress.keelchain_amount.to_sat());
             let new = Swap { state: progress.state.or(old.state), keelchain_amount, ..old.clone() };
             if new != old {
-                failures.extend(self.notes.save(&note_of(key), &new).err());
+                match self.notes.save(&note_of(key), &new) {
+                    Ok(()) if new.state.is_some_and(Stage::has_ended) => {
+                        self.notes.remove(&format!("{OPEN_PREFIX}{}", progress.lock));
+                    }
+                    saved => failures.extend(saved.err()),
+                }
             }
         }
         failures.pop().map_or(Ok(()), Err)

@@ -1,7 +1,8 @@
 //! Swaps at four confirmations. Each ends with both sides whole, whatever one side or a ledger does.
 
+mod cheating;
 pub mod commands;
-mod pair;
+pub mod pair;
 mod restoring;
 
 use bitcoin::{Amount, TxOut};
@@ -105,7 +106,7 @@ async fn reorgs_of_three_and_tenfold_fees_cost_neither_side_its_coins() {
         value: pair::COIN - Amount::from_sat(100_000),
         script_pubkey: funder.keys.script(),
     };
-    let conflicts = vec![market.pairs[cheated].spend_coin(rest)];
+    let conflicts = vec![market.pairs[cheated].spend_coin(vec![rest])];
     let drop = vec![funding.transaction.compute_txid()];
     controls.reorg(&Reorg { depth: 3, conflicts, drop, remine: true }).await.unwrap();
     market.round().await;

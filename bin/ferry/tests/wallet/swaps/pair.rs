@@ -164,6 +164,12 @@ impl Pair {
         keelchain.transaction(by.txid).await.unwrap()
     }
 
+    /// Has its funder agree, if that is alive.
+    pub async fn accept(&mut self) -> anyhow::Result<()> {
+        let Some(funder) = &mut self.sides[FUNDER].swapper else { return Ok(()) };
+        funder.accept(self.lock, &|_| Ok(())).await
+    }
+
     pub async fn row(&self) -> Lock {
         self.bridge.quay.read_lock(self.lock).await.unwrap().value.unwrap()
     }
@@ -188,10 +194,10 @@ impl Pair {
     }
 
     /// A rival of the funding.
-    pub fn spend_coin(&self, output: TxOut) -> Transaction {
+    pub fn spend_coin(&self, outputs: Vec<TxOut>) -> Transaction {
         let keys = &self.sides[FUNDER].keys;
         let input = keys.output().spend(Coin { outpoint: self.coin, value: COIN });
-        Draft::v2(vec![input], vec![output])
+        Draft::v2(vec![input], outputs)
             .unwrap()
             .sign(keys.keypair().unwrap())
             .unwrap()
@@ -224,6 +230,11 @@ impl Market {
     }
 
     pub async fn open_in(town: Town, count: usize) -> Self {
+        Self::open_on(town, count, None).await
+    }
+
+    /// If there is a `gift`, each lock names a coin of that size, which the newest block pays its funder.
+    pub async fn open_on(town: Town, count: usize, gift: Option<Amount>) -> Self {
         let index_urls = vec![playground::start_relay(&town.bridge).await.unwrap()];
         let public = &Public { index_urls, ..town.bridge.public.clone() };
         let all = Vec::from_iter((0..count).map(|_| [Side::new(public), Side::new(public)]));
@@ -233,9 +244,11 @@ impl Market {
             COIN,
         )
         .await;
-        let gifts =
-            Vec::from_iter(all.iter().map(|sides| sides[FUNDER].keys.output().holding(COIN)));
-        let coins = town.bridge.controls.fund(&gifts).await.unwrap();
+        let mut coins = Vec::new();
+        for value in [COIN].into_iter().chain(gift) {
+            let gifts = all.iter().map(|sides| sides[FUNDER].keys.output().holding(value));
+            coins = town.bridge.controls.fund(&Vec::from_iter(gifts)).await.unwrap();
+        }
         let (began_at, mut pairs) = (town.bridge.keelchain.tip().await.unwrap().height, Vec::new());
         for (mut sides, coin) in all.into_iter().zip(coins) {
             let (account, refund_key) =
@@ -276,9 +289,7 @@ impl Market {
     /// Each funder that is alive agrees.
     pub async fn accept(&mut self) {
         for pair in &mut self.pairs {
-            if let Some(funder) = &mut pair.sides[FUNDER].swapper {
-                funder.accept(pair.lock, &|_| Ok(())).await.unwrap();
-            }
+            pair.accept().await.unwrap();
         }
     }
 
@@ -335,6 +346,20 @@ impl Market {
             }
             let stages = Vec::from_iter(self.pairs.iter().map(Pair::stages));
             assert!(Instant::now() < deadline, "{stages:?}");
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }
+
+    /// Takes rounds, and mines nothing, until one pair's lock has ended. Says whether it was unlocked.
+    pub async fn until_ended(&mut self, nth: usize) -> bool {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            self.round().await;
+            let lock = self.pairs[nth].row().await;
+            if !lock.holds_coins() {
+                return matches!(lock.state, quay_state::LockState::Unlocked { .. });
+            }
+            assert!(Instant::now() < deadline, "it still holds its coins");
             tokio::time::sleep(Duration::from_millis(200)).await;
         }
     }

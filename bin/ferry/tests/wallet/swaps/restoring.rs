@@ -115,8 +115,8 @@ async fn a_strangers_locks_stall_no_restored_wallet_and_fill_no_maker() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = MakerClient::new(&format!("http://{}", listener.local_addr().unwrap()));
     tokio::spawn(axum::serve(listener, maker.routes()).into_future());
-    client.quote(Direction::Out, COIN).await.unwrap();
     market.mine(5).await;
+    client.quote(Direction::Out, COIN).await.unwrap();
     assert!(maker.round().await.iter().all(|swap| swap.state == Some(Stage::Cancelled)));
     assert_eq!(maker.round().await, []);
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bitcoin::{FeeRate, OutPoint, Transaction};
 use keel_client::{MempoolEntry, Refusal};
 use params::fee_at;
@@ -16,6 +16,7 @@ use super::{
     terms::{CLAIM_BLOCKS, UNLOCK_BLOCKS},
 };
 use crate::{
+    Error,
     keychain::{Cursors, OwnCoin},
     paying::{self, Order, Outputs, rate_above},
 };
@@ -149,15 +150,28 @@ impl Swapper {
         let outpoints =
             Vec::from_iter([coin].into_iter().chain(others.filter(|other| *other != coin)));
         let found = outpoints.iter().zip(keelchain.coins(&outpoints, false).await?);
-        let mut own = found.map(|(outpoint, found)| keychain.own_coin(*outpoint, &found?.output));
+        let found = Vec::from_iter(found);
+        // Only a spend of `coin` cancels a funding. If a reorg undid that coin, its payer could keep the
+        // funding until the lock had returned, so no other coin is staked on one that isn't buried.
+        let burial_blocks = self.bridge.settings().params.burial_blocks;
+        let is_alone = matches!(outputs, Outputs::Exactly(_))
+            && found[0].1.as_ref().is_some_and(|it| it.confirmations < burial_blocks.into());
+        let mut own =
+            found.into_iter().map(|(outpoint, found)| keychain.own_coin(*outpoint, &found?.output));
         let first = own.next().flatten().context("the swap's coin is not one of this wallet's")?;
         let holdings = paying::holdings(keelchain, &self.keys).await?;
         let change = holdings.next_change(keychain, Cursors::default(), &BTreeSet::new());
         let is_spare =
             |spare: &OwnCoin| spare.coin.outpoint != coin && self.is_free(spare.coin.outpoint);
-        let spare = own.flatten().chain(holdings.free.into_iter().filter(is_spare)).collect();
+        let spare = own.flatten().chain(holdings.free.into_iter().filter(is_spare));
+        let spare = spare.filter(|_| !is_alone).collect();
         let order = Order { required: vec![first], ..Order::new(spare, outputs, change, fee_rate) };
-        let draft = order.outbidding(&self.keys, rival)?;
+        let draft = match order.outbidding(&self.keys, rival) {
+            Err(Error::TooFewCoins { .. }) if is_alone => bail!(
+                "the swap's coin is too small, and no other can join it until it is {burial_blocks} blocks deep"
+            ),
+            draft => draft?,
+        };
         ensure!(
             draft.unsigned().input[0].previous_output == coin,
             "its first input must be the swap's coin"

@@ -55,6 +55,26 @@ impl Swapper {
             .collect())
     }
 
+    /// Those of `free` that a funding of `amount` can begin with: each is enough alone, or else is buried.
+    pub(super) async fn able_to_fund(
+        &self,
+        free: Vec<tx_graph::Coin>,
+        amount: Amount,
+    ) -> anyhow::Result<Vec<tx_graph::Coin>> {
+        let (mut able, small): (Vec<_>, Vec<_>) =
+            free.into_iter().partition(|it| it.value > amount);
+        if able.is_empty() {
+            let outpoints = Vec::from_iter(small.iter().map(|coin| coin.outpoint));
+            let burial_blocks = self.bridge.settings().params.burial_blocks.into();
+            for (coin, found) in
+                small.into_iter().zip(self.bridge.keelchain.coins(&outpoints, false).await?)
+            {
+                able.extend(found.filter(|it| it.confirmations >= burial_blocks).map(|_| coin));
+            }
+        }
+        Ok(able)
+    }
+
     /// Locks coins on Quay, as the claimer, in the slot that [`Swapper::find_locks`] last gave. So of the
     /// tries between two of those calls, one lands at most.
     #[tasks::boxed]

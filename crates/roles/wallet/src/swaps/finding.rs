@@ -47,9 +47,10 @@ impl Swapper {
             let used = self.locks_in_slots(self.next_slot, SLOTS_A_READ).await?;
             let ids = Vec::from_iter(used.iter().flatten().copied());
             for (id, lock) in ids.iter().zip(self.bridge.read_locks(&ids).await?) {
-                let lock = lock.filter(|lock| LockSight::of(Some(lock)) != LockSight::Returned);
                 let keypair = self.keys.keypair()?;
-                self.take_up(lock.and_then(|lock| Swap::to_claim(*id, &lock, keypair)));
+                let swap = lock.as_ref().and_then(|lock| Swap::to_claim(*id, lock, keypair));
+                self.own_locks.extend(swap.iter().map(|swap| ((swap.salt, swap.coin), *id)));
+                self.take_up(swap.filter(|_| LockSight::of(lock.as_ref()) != LockSight::Returned));
             }
             self.next_slot += used.len() as u64;
             if (used.len() as u64) < SLOTS_A_READ {

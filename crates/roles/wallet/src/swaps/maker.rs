@@ -174,10 +174,12 @@ impl Desk {
                     "it has too little on Keelchain"
                 );
                 self.quoted.retain(|_, at| at.elapsed() < QUOTE_LIFETIME);
-                let coin = free
+                let usable = self.swapper.able_to_fund(free, amount).await;
+                let usable = usable.context("it can't reach Keelchain")?;
+                let coin = usable
                     .iter()
                     .min_by_key(|coin| (coin.value < amount, self.quoted.get(&coin.outpoint)));
-                let coin = coin.context("it has no coin")?.outpoint;
+                let coin = coin.context("its coins are too small until one is buried")?.outpoint;
                 self.quoted.insert(coin, now);
                 Some(coin)
             }

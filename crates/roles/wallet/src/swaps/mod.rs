@@ -24,7 +24,7 @@ pub use maker::{Maker, Prices};
 pub use notes::{Notes, notes_folder};
 pub use quotes::{MakerClient, Quote};
 pub use swap::Direction;
-pub use swapper::{Progress, ROUNDS_A_SEARCH, Swapper};
+pub use swapper::{Progress, ROUNDS_A_SEARCH, SwapCopy, Swapper};
 pub use taking::{Order, Taken, TooDear};
 pub use terms::{
     CLAIM_BLOCKS, COMEBACK_BLOCKS, CONFIRMATIONS, CONFIRMATIONS_MAX, FUNDING_BLOCKS, SWAP_MIN,

@@ -8,7 +8,7 @@ use std::{
 
 use bitcoin::{Amount, OutPoint};
 use quay_state::{Lock, LockId, Signer};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::{
@@ -43,6 +43,10 @@ pub struct Progress {
     pub trouble: Option<String>,
 }
 
+/// One side's view of a swap, as it was at some time. Like an old disk's, it is safe to go on from.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SwapCopy(Swap);
+
 /// Plays one wallet's side of any number of swaps. Several may run for one wallet at once.
 pub struct Swapper {
     pub(super) bridge: Bridge,
@@ -51,6 +55,8 @@ pub struct Swapper {
     pub(super) swaps: BTreeMap<SwapId, Swap>,
     /// The first of this account's numbered payment keys for swaps that may be free.
     pub(super) next_slot: u64,
+    /// The locks that searches have found in those, by their terms' salt and coin.
+    pub(super) own_locks: BTreeMap<(u64, OutPoint), LockId>,
     /// Coins that the wallet's other payments have claimed.
     pub reserved: BTreeSet<OutPoint>,
     pub(super) notes: Notes,
@@ -75,6 +81,7 @@ impl Swapper {
             signer,
             swaps,
             next_slot: 0,
+            own_locks: BTreeMap::new(),
             reserved: BTreeSet::new(),
             notes,
             has_floor: false,
@@ -122,9 +129,39 @@ impl Swapper {
             || lock.payer == self.signer.id() && self.keys.keypair().is_ok_and(is_own)
     }
 
+    /// Gives each such swap its true lock, once Quay has shown that. Under a false id it would be a
+    /// second swap, whose lock seems neither live nor returned for two weeks.
+    fn correct_lock_ids(&mut self) {
+        for old in Vec::from_iter(self.swaps.values().cloned()) {
+            let Side::Claimer { has_shown } = old.side else { continue };
+            let own = self.own_locks.get(&(old.salt, old.coin));
+            let Some(&lock) = own.filter(|lock| **lock != old.lock) else { continue };
+            self.swaps.remove(&old.id());
+            let swap = self.swaps.entry((lock, old.coin)).or_insert(Swap { lock, ..old.clone() });
+            if has_shown {
+                swap.side = old.side;
+            }
+            let swap = swap.clone();
+            if self.keep(swap).is_ok() {
+                self.notes.remove(&note_name(old.id()));
+            }
+        }
+    }
+
+    /// A copy of what it knows of a swap, for [`Swapper::follow`].
+    pub fn copy_of(&self, lock: LockId) -> Option<SwapCopy> {
+        self.swaps.values().find(|swap| swap.lock == lock).cloned().map(SwapCopy)
+    }
+
+    /// Has rounds report a swap that another process may have ended, and that no search would then find.
+    pub fn follow(&mut self, copy: SwapCopy) {
+        self.take_up(Some(copy.0));
+    }
+
     /// Takes each swap a step further, and forgets those whose endings are buried.
     #[tasks::boxed]
     pub async fn round(&mut self) -> Vec<Progress> {
+        self.correct_lock_ids();
         let swaps = Vec::from_iter(self.swaps.values().cloned());
         if swaps.is_empty() {
             return Vec::new();

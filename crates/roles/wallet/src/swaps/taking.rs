@@ -152,6 +152,10 @@ impl Swapper {
         let free = self.free_coins().await?;
         let held: Amount = free.iter().map(|coin| coin.value).sum();
         ensure!(held > order.amount, Error::TooFewCoins { held, needed: order.amount });
+        let usable = self.able_to_fund(free, order.amount).await?;
+        let coin = usable
+            .first()
+            .context("nothing was sent: no coin is enough alone, so wait until one is buried")?;
         let quote = maker.quote(Direction::In, order.amount).await?;
         order.check_price(quote.receives)?;
         let deal = Deal {
@@ -160,7 +164,7 @@ impl Swapper {
             confirmations: quote.confirmations,
             account: self.signer.id(),
             refund_key: self.key(),
-            coin: free[0].outpoint,
+            coin: coin.outpoint,
         };
         agree(&deal)?;
         let lock = maker.lock(&deal).await?;
