@@ -972,3 +972,14 @@ An independent review read every other change to an existing test, scenario, che
 | The Python fuzzer | Each node is asked about crossings that were made just before its own run. Seed and examples are the same. | Not yet |
 | `bridge_api::indexers`, `consensus::tcp` | They listen on a loopback address of their own. The first's edits of SQLite wait 120 s for the relay's lock, not 5. | Not yet |
 | The client of `bridge_api::archive`, `light` and `operators` | It gives up after 5 s, not 1. No test times it. | Not yet |
+
+## Repeated commands
+
+A second equal payment now [needs `--again`](repeated-commands.md). No assertion, limit or fault was changed.
+
+| test | change | review |
+| --- | --- | --- |
+| Those in `wallet::` (`copies`, `dropped`, `fresh_addresses`, `mistakes`, `paying_once` and `old_crossings_come_from_an_indexer_…`), `operating::books`, `operating::own_coins` and `ceremony::parties_who_share_no_secret_…` that mean an equal payment, and the guide to running a node | Such a command has `--again`. Where it must finish an interrupted one, that has `--again` too. | Not yet |
+| `of_a_rejected_payment_and_the_next_only_one_lands` | Its second payment is of 0.4 coin, not 0.5, since `--again` would pass over the refusal that it checks. | Not yet |
+| `a_genesis_wallet_or_network_file_of_another_version_…` | The newer wallet file is of version 3. | Not yet |
+| `a_strangers_locks_stall_no_restored_wallet_and_fill_no_maker` | It asks for its quote, which takes two coins, once those are [buried](bugs/NL2-a-funding-that-cant-be-cancelled.md). The maker has taken no round meanwhile, so it still has all 257 swaps. | Not yet |

@@ -1,8 +1,8 @@
 # MU1: A command that is killed after it has printed its result pays again when repeated
 
 Component: wallet
-Status: open
-Tests: none
+Status: fixed
+Tests: `a_retry_after_the_result_is_refused_and_again_makes_a_second_payment`, `taking_profit_pays_once_if_it_is_interrupted_and_run_again`, `a_loop_of_retries_never_pays_and_a_later_command_does`, `a_command_that_died_before_its_end_is_refused_however_late_and_with_again_too`
 
 ## How it shows
 
@@ -15,9 +15,10 @@ On a devnet, 35 sends that were killed before they printed were each paid once. 
 ## Cause
 
 The wallet prints the result, drops its record of the payment, and exits. From then on an equal command is a new payment. A person has seen the result, but a script that goes by a timeout or an exit status has not.
-[The guide](../../docs/guides/moving-coins.md) and promise 66 say with no exception that an interrupted command makes no second payment.
+[The guide](../../docs/guides/moving-coins.md) and promise 66 said with no exception that an interrupted command makes no second payment.
 
-## What to try
+`send-many`, `lock make` and `swap` did the same, as did an operator's `send` and `withdraw` and a lender's `send`. The last also read its balance after it had dropped its record, so a failed read made a retry pay twice.
 
-No order of those steps closes the gap, since a process can't record that it has exited. An `--id` does, and no payment with one was made twice. But `pay` and `deposit` now take none.
-The wallet could keep a finished payment for some minutes, and ask for `--again` before an equal one. Otherwise this is a limit, and the guide should state it. Neither has been tried.
+## Fix
+
+A paying command leaves a note of its result, and the same command is refused with exit status 3 until it has not been run for 15 minutes. [Repeated commands](../repeated-commands.md) has the options, the figures, and why a gap is left for `--again`.

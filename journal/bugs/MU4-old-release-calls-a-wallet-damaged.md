@@ -1,8 +1,8 @@
 # MU4: Release 0.3.0 calls a wallet file damaged once this release has used it
 
 Component: wallet
-Status: open
-Tests: none
+Status: fixed
+Tests: `a_released_file_opens_and_is_saved_with_a_version_that_its_release_refuses`
 
 ## How it shows
 
@@ -16,8 +16,12 @@ Nothing was lost. 0.3.0's `restore` won't replace the file, and in two tries the
 
 ## Cause
 
-The file holds the changes of the roster, which have a new kind, `deposit_keys`. `WALLET_FILE` is still at version 1.
+The file holds the changes of the roster, which have a new kind, `deposit_keys`. `WALLET_FILE` was still at version 1.
 
-## What to try
+## Fix
 
-Write version 2, and read both. 0.3.0 checks the version before the rest.
+This release writes version 2, and reads both. 0.3.0 checks the version before the rest, and says "install a newer release".
+
+## Cost
+
+0.3.0 refuses the file from this release's first save, even under rules 4, where it could have read it. Writing version 1 until the file held something new would have needed a list of what 0.3.0 can read.

@@ -1,7 +1,7 @@
 # N2302: Replaced sequencers keep their hold on old addresses
 
 Component: rules
-Status: open
+Status: a limit
 Tests: `replaced_sequencers_have_no_hold_on_a_deposit_to_an_address_of_their_time` (expected to fail)
 
 ## How it showed
@@ -22,4 +22,4 @@ Wallets give out the newest roster's address, so it takes an address that was ke
 
 ## Where it stands
 
-We see no fix, by the argument above, and none has been tried.
+No cure can exist, by the argument above, so it is in [the trust table](../../docs/concepts/assumptions.md#who-counts-when-the-members-change) and off the list of bugs.

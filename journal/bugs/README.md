@@ -6,20 +6,20 @@ One file for each bug, with its cause and what was tried. *A limit* has no cure,
 component | open | in all
 --- | ---: | ---:
 [API and Rust client](#api-and-rust-client) | 0 | 33
-[Founding and recovery](#founding-and-recovery) | 3 | 41
+[Founding and recovery](#founding-and-recovery) | 2 | 41
 [Indexer and webhooks](#indexer-and-webhooks) | 0 | 31
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
 [Operator](#operator) | 25 | 157
 [Replica](#replica) | 0 | 1
-[Rules](#rules) | 9 | 90
+[Rules](#rules) | 8 | 90
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
 [Signing](#signing) | 4 | 15
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 21
 [TypeScript client](#typescript-client) | 0 | 60
-[Wallet](#wallet) | 2 | 87
+[Wallet](#wallet) | 0 | 91
 [Wallet service](#wallet-service) | 0 | 71
 [Watcher](#watcher) | 2 | 5
 [Web app](#web-app) | 0 | 27
@@ -71,11 +71,11 @@ component | open | in all
 
 - [N600](N600-fork-ejects-and-recovers.md): Six sequencers and one operator could rob the vault, by a rescue and the recovery leaf
 - [N750](N750-refounding-forgets-the-archive.md): A refounding can't correct a crossing that ended over two hours before the halt
-- [U38](U38-what-a-refounding-can-miss.md): What a refounding can miss
 
 **A limit**
 
 - [N2850](N2850-a-lost-withdrawal-is-charged-to-nobody.md): A refounding charges nobody for a withdrawal that only lost blocks held
+- [U38](U38-what-a-refounding-can-miss.md): What a refounding can miss
 
 **Fixed**
 
@@ -439,7 +439,6 @@ component | open | in all
 - [K13](K13-overload.md): Past its capacity, Quay accepts withdrawals that are then late, and leaves requests unanswered for over 30 seconds
 - [K39](K39-growth.md): Quay's state, and indexers' tables, grow for good
 - [K57](K57-veto-and-absence.md): With the veto on, absent operators hold up deposits
-- [N2302](N2302-replaced-keys-and-old-addresses.md): Replaced sequencers keep their hold on old addresses
 - [N2700](N2700-rising-fees-hold-up-a-stake-tree.md): With the veto on, fees that keep rising leave an honest operator out of new lots
 - [N601](N601-fork-and-27-operators.md): Six sequencers and 27 operators can rob the vault, though an honest operator is running
 - [U16](U16-rotations-withhold-addresses.md): Rotations withhold addresses
@@ -448,6 +447,7 @@ component | open | in all
 **A limit**
 
 - [K24](K24-floods-hide-deposits.md): A flood of free openings can close an address that was never paid, and its deposit is then not seen until it is opened again
+- [N2302](N2302-replaced-keys-and-old-addresses.md): Replaced sequencers keep their hold on old addresses
 
 **Not a bug**
 
@@ -788,11 +788,6 @@ component | open | in all
 
 ## Wallet
 
-**Open**
-
-- [MU1](MU1-killed-after-its-result-pays-again.md): A command that is killed after it has printed its result pays again when repeated
-- [MU4](MU4-old-release-calls-a-wallet-damaged.md): Release 0.3.0 calls a wallet file damaged once this release has used it
-
 **Fixed**
 
 - [GB2](GB2-old-id-without-its-zeros.md): An id that b1c5baa3 paid as `007` is paid again as `7`
@@ -805,6 +800,8 @@ component | open | in all
 - [JL5](JL5-a-strangers-lock-never-ends.md): A stranger's lock can keep `swap finish` running, or fill a maker
 - [K12](K12-escape-needs-a-bump.md): Above 40 times normal fees no Escape started, since no command bumped its transactions
 - [K41](K41-dropped-deposit.md): A deposit made with `--no-wait` or on the web is not sent again if Keelchain drops it
+- [MU1](MU1-killed-after-its-result-pays-again.md): A command that is killed after it has printed its result pays again when repeated
+- [MU4](MU4-old-release-calls-a-wallet-damaged.md): Release 0.3.0 calls a wallet file damaged once this release has used it
 - [MV1](MV1-a-claimer-can-pin-the-funding.md): A swap's claimer can pin the funding by its marker, and take it once the lock has returned
 - [MV2](MV2-a-retried-swap-is-made-twice-or-never.md): A swap out that is asked for again can be made twice, or never
 - [N111](N111-reclaim-stops-looking.md): `ferry wallet reclaim` misses a withdrawal behind 10,000 newer ones
@@ -844,6 +841,10 @@ component | open | in all
 - [N885](N885-all-fails-with-many-coins.md): `all` fails in a wallet with over about 1,730 coins
 - [N91](N91-again-erases.md): `--again` erases the record of an unfinished command, which then pays twice
 - [N96](N96-status-omits-swept-deposits.md): `status --all` leaves out deposits that are swept and not yet minted
+- [NL1](NL1-success-with-nothing-minted.md): `deposit` and `withdraw` exit with 0 though the coins never arrived
+- [NL2](NL2-a-funding-that-cant-be-cancelled.md): A swap's claimer can take a funding that a reorg has made impossible to cancel
+- [NL3](NL3-a-false-lock-id-holds-a-place.md): A funding that names a false lock holds one of a maker's places for two weeks
+- [NL4](NL4-a-swap-stays-open-in-the-service.md): The wallet service shows a swap as open for good if the command line has finished it
 - [R6](R6-returned-withdrawal-counts-as-paid.md): `withdraw --id` succeeds after its withdrawal came back
 - [S4](S4-forged-network-file.md): A network file with the true id and a forger's keys passes every check
 - [TB1](TB1-released-wallet-is-damaged.md): A released wallet file that has used `--id` counts as damaged

@@ -1,7 +1,7 @@
 # U38: What a refounding can miss
 
 Component: founding and recovery
-Status: open
+Status: a limit
 Tests: `the_deposits_of_a_sweep_that_no_state_knows_are_minted_as_quay_would_have`, and `a_false_claim_costs_its_bond_though_another_side_had_halted_before_it`, which is expected to fail
 
 A review found three things admitted in the journal.
@@ -23,4 +23,4 @@ The states and Keelchain are the same in both, so any rule that takes the cheat'
 
 ## Where it stands
 
-The first is fixed. We see no fix for the other two, by the arguments above, and none has been tried.
+The first is fixed. No cure can exist for the other two, by the arguments above, so they are among [the limits](../../docs/limits.md#what-cant-be-undone).

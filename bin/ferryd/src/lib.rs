@@ -122,7 +122,10 @@ pub fn main<Cli: Parser>(run: fn(Cli) -> anyhow::Result<ExitCode>) -> ExitCode {
     let parsed = Cli::from_arg_matches_mut(&mut command.get_matches_mut());
     run(parsed.unwrap_or_else(|error| error.format(&mut command).exit())).unwrap_or_else(|error| {
         eprintln!("Error: {error:#}");
-        ExitCode::FAILURE
+        match error.is::<node_runtime::Repeated>() {
+            true => node_runtime::Repeated::EXIT_STATUS.into(),
+            false => ExitCode::FAILURE,
+        }
     })
 }
 

@@ -243,7 +243,7 @@ impl Devnet {
     async fn as_alice(&self, command: Command) -> anyhow::Result<()> {
         let wallet = self.alice_file.clone();
         let network = NetworkOptions { network: self.network_file.clone(), keelchain: None };
-        cli::run(cli::Arguments {
+        cli::run_as_step(cli::Arguments {
             wallet,
             network,
             json: false,

@@ -168,7 +168,7 @@ async fn parties_who_share_no_secret_found_a_bridge_that_coins_cross() {
     };
     tokio::time::timeout(Duration::from_secs(60), made).await.expect("no deposit keys were made");
     nodes.pop();
-    organiser.run("wallet deposit 5 --yes").await;
+    organiser.run("wallet deposit 5 --yes --again").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

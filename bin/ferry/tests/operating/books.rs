@@ -165,6 +165,9 @@ async fn taking_profit_pays_once_if_it_is_interrupted_and_run_again() {
         interrupt(command(&site, node, &line)).await;
         let (is_sent, text) = run(&mut command(&site, node, &line)).await;
         assert!(is_sent, "{text}");
+        // As by a caller whose timeout fired while that run was exiting.
+        let retry = command(&site, node, &line).output().await.unwrap();
+        assert_eq!(retry.status.code(), Some(3), "{retry:?}");
     }
     assert!(balance().await < before + Amount::from_int_btc(3), "the lender paid twice");
     assert_eq!(client.withdrawals_of(&account, 9).await.unwrap().len(), 1);
@@ -215,7 +218,7 @@ async fn profit_is_sent_anew_only_once_a_rival_spend_of_its_coins_is_buried() {
     let script = KeyOutput::wallet(Wallets::refund_key(0).x_only_public_key().0);
     let script = script.script_pubkey().to_owned();
     let line = format!(
-        "send 7 {} --no-wait",
+        "send 7 {} --no-wait --again",
         Address::from_script(&script, keel_client::NETWORK).unwrap()
     );
     // The node would race the command for the coins that it sets aside.

@@ -77,7 +77,7 @@ async fn an_operator_reclaims_its_unpaid_withdrawal_and_withdraws_at_an_outages_
     let rate = client.quay.read(&keys::keelchain(&())).await.unwrap().value.unwrap().fee_rate;
     let idle = bridge.public.settings.quote(rate, Default::default(), &script, amount).unwrap();
     assert!(client.quote_without_deadline(&script, amount).await.unwrap() > idle + idle / 4);
-    succeed(node, &format!("withdraw 2 {home}")).await;
+    succeed(node, &format!("withdraw 2 {home} --again")).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

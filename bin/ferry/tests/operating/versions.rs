@@ -66,9 +66,13 @@ async fn a_genesis_wallet_or_network_file_of_another_version_is_not_called_damag
     write(GENESIS_FILE, "ferrybridge genesis\n\x04anything");
     assert_refused(&mut start(&site, SEQUENCER), &format!("the genesis {NEWER_THAN_3}")).await;
     let newer = r#"{ "anything": [], "version": 2 }"#;
-    write("wallet", newer);
+    write("wallet", &newer.replace('2', "3"));
     let mut balance = site.ferry("wallet balance --wallet wallet");
-    assert_refused(&mut balance, &format!("the wallet file {NEWER}")).await;
+    assert_refused(
+        &mut balance,
+        "the wallet file is of version 3, and this release has version 2: install a newer",
+    )
+    .await;
     write(PUBLIC_FILE, newer);
     for mut command in [site.ferry("status"), start(&site, WATCHER)] {
         assert_refused(&mut command, &format!("the network file {NEWER}")).await;

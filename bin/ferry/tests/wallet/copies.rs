@@ -9,7 +9,8 @@ use crate::wallet::{
 async fn a_payment_through_a_node_that_lacks_an_equal_buried_one_is_not_taken_for_that() {
     let town = Town::with_no_blocks().await;
     let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
-    let (pay, controls) = (format!("pay 1 {}", bob.keelchain_address()), &town.bridge.controls);
+    let (pay, controls) =
+        (format!("pay 1 {} --again", bob.keelchain_address()), &town.bridge.controls);
     let first = sent(&town, txid_of(&alice.run(&pay).await)).await;
     controls.mine(6).await.unwrap();
     alice.run("status").await;
@@ -38,7 +39,7 @@ async fn a_payment_that_another_copy_has_lowered_is_made() {
     give(&town, &alice, 5).await;
 
     let before = coins_of(&bob).await;
-    alice.run(&format!("pay all {}", bob.keelchain_address())).await;
+    alice.run(&format!("pay all {} --again", bob.keelchain_address())).await;
     second.run("bump --from-amount --fee-rate 50").await;
     alice.run("cancel").await;
     controls.mine(1).await.unwrap();
@@ -90,7 +91,7 @@ async fn a_fee_that_is_raised_through_a_lagging_node_makes_no_earlier_payment_ag
     let town = Town::with_no_blocks().await;
     let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
     let raised = async || {
-        alice.run(&format!("pay 1 {}", bob.keelchain_address())).await;
+        alice.run(&format!("pay 1 {} --again", bob.keelchain_address())).await;
         txid_of(&alice.run("bump --fee-rate 50").await)
     };
     let (first, controls) = (raised().await, &town.bridge.controls);
@@ -110,7 +111,7 @@ async fn a_payment_from_a_released_file_gets_its_floor_from_any_command_that_see
     let pay = format!("pay 1 {}", bob.keelchain_address());
     let txid = txid_of(&alice.run(&pay).await);
     let behind = keelchain::Node::start(keelchain::Config::for_tests()).unwrap();
-    for command in [format!("bump {txid}"), "status".into(), pay] {
+    for command in [format!("bump {txid}"), "status".into(), pay + " --again"] {
         alice.edit_memory(|it| _ = it.as_object_mut().unwrap().remove("keelchain_floors"));
         alice.run(&command).await;
         let cancel = format!("cancel {txid} --keelchain {}", behind.rpc_url());

@@ -101,7 +101,7 @@ async fn a_dropped_payment_is_neither_cancelled_by_the_next_nor_taken_for_it() {
     let pay = |coins| format!("pay {coins} {to}");
     give(&town, &alice, 5).await;
     for (next, total) in [(1, 2.0), (2, 5.0)] {
-        let first = txid_of(&alice.run(&pay(1)).await);
+        let first = txid_of(&alice.run(&(pay(1) + " --again")).await);
         lose_the_mempool(&town).await;
         let elsewhere = format!("pay 1 {}", alice.keelchain_address());
         for command in
@@ -251,7 +251,7 @@ async fn a_payment_from_the_change_of_one_that_was_replaced_ends_with_that_versi
     assert!(alice.fail(&format!("cancel {child}")).await.contains("ends with that"));
 
     controls.mine(1).await.unwrap();
-    alice.run(&pay(2)).await;
+    alice.run(&(pay(2) + " --again")).await;
     controls.mine(6).await.unwrap();
     assert_eq!((news(&alice).await, coins_of(&bob).await), (vec!["never_made".into()], 3.0));
     alice.edit_memory(|memory| assert_eq!(memory["unburied"], json!([])));
@@ -383,7 +383,7 @@ async fn a_payment_whose_coin_is_only_in_the_mempool_can_be_cancelled() {
     assert!(alice.fail(&pay).await.contains("could be a second"));
     alice.run(&format!("cancel {}", child.compute_txid())).await;
     controls.mine(6).await.unwrap();
-    alice.run(&pay).await;
+    alice.run(&(pay + " --again")).await;
     keelchain.send(&child).await.unwrap_err();
 }
 

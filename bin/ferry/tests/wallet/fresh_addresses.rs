@@ -32,7 +32,7 @@ async fn no_address_is_used_twice_and_a_restore_finds_coins_past_any_gap() {
     let town = Town::with_no_blocks().await;
     let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
     let (pay, mut used) =
-        (format!("pay 0.1 {}", bob.keelchain_address()), BTreeSet::from([alice.script()]));
+        (format!("pay 0.1 {} --again", bob.keelchain_address()), BTreeSet::from([alice.script()]));
     // Each is more than the usual gap limit of 20, and none of these addresses keeps a coin.
     for _ in 0..25 {
         assert!(used.insert(change_of(&town, &alice.run(&pay).await).await));

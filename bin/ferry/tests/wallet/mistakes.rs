@@ -29,7 +29,7 @@ async fn a_command_that_is_interrupted_and_run_again_pays_once() {
     cluster.resume(half).unwrap();
     assert_eq!(alice.run(&send).await["resumed"], true);
     assert_eq!(units(&bob.run("balance").await["quay"]), 10_000_000);
-    alice.run(&send).await;
+    alice.run(&format!("{send} --again")).await;
     assert_eq!(units(&bob.run("balance").await["quay"]), 20_000_000, "this one was meant");
 
     alice.interrupt("withdraw 0.5", "unreported").await;
@@ -71,7 +71,7 @@ async fn a_command_that_is_tried_until_it_succeeds_pays_once() {
 
     while alice.attempt(&send, "").await.is_err() {}
     assert_eq!(units(&bob.run("balance").await["quay"]), 10_000_000);
-    alice.run(&send).await;
+    alice.run(&format!("{send} --again")).await;
     assert_eq!(units(&bob.run("balance").await["quay"]), 20_000_000, "this one was meant");
 }
 
@@ -92,7 +92,7 @@ async fn a_payment_that_may_have_landed_long_ago_is_made_again_only_when_asked()
     let send = format!("send 0.1 {}", bob.account());
     for _ in 0..3 {
         assert!(alice.fail(&send).await.contains("nothing was sent"));
-        alice.attempt(&format!("send 0.01 {}", alice.account()), "").await.unwrap();
+        alice.attempt(&format!("send 0.01 {} --again", alice.account()), "").await.unwrap();
     }
     assert_eq!(units(&bob.run("balance").await["quay"]), 10_000_000);
     alice.run(&format!("{send} --again")).await;
@@ -171,7 +171,7 @@ async fn a_long_list_says_that_there_is_more_and_an_outage_hides_only_its_own_le
     assert!(alice.fail(&format!("send 0 {}", alice.account())).await.contains("more than nothing"));
     for _ in 0..21 {
         // The fee leaps if no Payout is buried for 12 blocks, which here are 6 seconds.
-        alice.run("withdraw 0.01 --no-wait --max-fee 0.005").await;
+        alice.run("withdraw 0.01 --no-wait --max-fee 0.005 --again").await;
     }
     for (command, count, has_more) in [("status", 20, true), ("status --all", 21, false)] {
         let status = alice.run(command).await;

@@ -23,6 +23,7 @@ mod no_deadline;
 mod outages;
 mod overlaps;
 mod paying_once;
+mod retries;
 mod roster_announcements;
 pub mod swaps;
 pub(crate) mod user;
@@ -122,7 +123,7 @@ async fn old_crossings_come_from_an_indexer_that_was_killed_and_nothing_false_is
         .await;
     for _ in 0..3 {
         cluster.kill(&[RELAY_NODE]);
-        alice.run("withdraw 0.25").await;
+        alice.run("withdraw 0.25 --again").await;
         cluster.start(&[RELAY_NODE], Disk::Kept).unwrap();
         cluster.wait_ready(&[RELAY_NODE], Duration::from_secs(60)).await.unwrap();
     }
@@ -169,9 +170,9 @@ async fn of_a_rejected_payment_and_the_next_only_one_lands() {
 
     alice.fail(&send("3")).await;
     land_after_all(alice.rejected_nonce()).await.unwrap();
-    assert!(alice.fail(&send("0.5")).await.contains("landed after all"));
+    assert!(alice.fail(&send("0.4")).await.contains("landed after all"));
     assert_eq!(units(&bob.run("balance").await["quay"]), 50_000_001);
-    alice.run(&send("0.5")).await;
+    alice.run(&send("0.4")).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -95,13 +95,13 @@ async fn a_command_for_all_with_again_does_not_pass_over_its_own_rejected_paymen
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_payment_is_given_up_only_once_a_rival_spend_of_its_coins_is_buried() {
-    const DEPOSIT: &str = "deposit 2 --no-wait";
+    const DEPOSIT: &str = "deposit 2 --no-wait --again";
     let town = Town::with_no_blocks().await;
     let (alice, bob) = (town.funded_user("alice").await, town.user("bob").await);
     let (keelchain, controls) = (&town.bridge.keelchain, &town.bridge.controls);
     let gift = TxOut { value: Amount::ONE_BTC, script_pubkey: bob.script() };
     let rival = wallet::payment(keelchain, &alice.keys(), vec![gift]).await.unwrap();
-    alice.interrupt("deposit 2", "unreported").await;
+    alice.interrupt("deposit 2 --again", "unreported").await;
     let mut first = Value::Null;
     alice.edit_memory(|memory| first = memory["unreported"][0]["made"]["on_keelchain"][0].clone());
     let first: bitcoin::Transaction = serde_json::from_value(first).unwrap();
@@ -119,7 +119,7 @@ async fn a_payment_is_given_up_only_once_a_rival_spend_of_its_coins_is_buried() 
 
     let gift = TxOut { value: Amount::ONE_BTC, script_pubkey: bob.script() };
     let rival = wallet::payment(keelchain, &alice.keys(), vec![gift]).await.unwrap();
-    alice.interrupt("deposit 2", "unreported").await;
+    alice.interrupt("deposit 2 --again", "unreported").await;
     controls.mine(1).await.unwrap();
     mine_instead(1, &rival).await;
     controls.mine(4).await.unwrap();

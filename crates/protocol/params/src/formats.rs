@@ -37,10 +37,10 @@ pub const NETWORK_FILE: Format = Format {
     version: 1,
     if_older: "get a new one from where you got this one",
 };
-/// The command line's wallet.
+/// The command line's wallet. Version 2 only adds to version 1, which is read too.
 pub const WALLET_FILE: Format = Format {
     name: "the wallet file",
-    version: 1,
+    version: 2,
     if_older: "keep it, and use `ferry wallet restore` with another file",
 };
 /// The messages on the sequencers' links. It is in their handshake, so others only fail to connect.

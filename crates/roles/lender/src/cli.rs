@@ -4,7 +4,7 @@ use std::path::Path;
 
 use bitcoin::{Amount, Denomination};
 use books::{Console, Reading, pay_once};
-use node_runtime::{Secret, Unreported};
+use node_runtime::{Repeats, Secret, Unreported};
 use params::coins;
 use quay_state::{AccountAddress, AccountKey, Action};
 
@@ -25,6 +25,9 @@ pub enum Command {
         amount: Amount,
         /// A Quay account, such as your wallet's.
         account: AccountAddress,
+        /// Pay even if the same command has paid in the last 15 minutes.
+        #[arg(long, action = clap::ArgAction::Count)]
+        again: u8,
     },
 }
 
@@ -43,15 +46,21 @@ pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
     }
     let (key, quay) = open(&config).await?;
     let (own, network) = (key.id(), quay.network().clone());
-    if let Command::Send { amount, account } = command {
-        let action = Action::transfer(account.on(&network)?, amount);
-        let unreported = Unreported::of(&config.data_dir, &format!("send {amount} {account}"));
-        let report = |_| println!("Sent {} to {account}.", coins(amount));
-        pay_once((&quay, &quay.signer(key)), &unreported, async || Ok(action), report).await?;
-    }
-    let balance = quay.account(&own).await?.value.balance;
-    println!("{} holds {}.", AccountAddress::new(own, network.devnet), coins(balance));
-    Ok(())
+    let show_balance = async || {
+        let balance = quay.account(&own).await?.value.balance;
+        println!("{} holds {}.", AccountAddress::new(own, network.devnet), coins(balance));
+        anyhow::Ok(())
+    };
+    let Command::Send { amount, account, again } = command else { return show_balance().await };
+    let action = Action::transfer(account.on(&network)?, amount);
+    let order = format!("send {amount} {account}");
+    let unreported = Unreported::of(&config.data_dir, &order);
+    let repeats = Repeats::of_node(&config.data_dir, &order, again);
+    let result = |_| format!("Sent {} to {account}.", coins(amount));
+    pay_once((&quay, &quay.signer(key)), (&unreported, &repeats), async || Ok(action), result)
+        .await?;
+    show_balance().await?;
+    repeats.exit()
 }
 
 async fn open(config: &Config) -> anyhow::Result<(AccountKey, quay_client::Client)> {

@@ -1,21 +1,25 @@
 //! Paying out of an operator's or a lender's account on Quay, once however often it is interrupted.
 
 use anyhow::{Context, bail, ensure};
-use node_runtime::Unreported;
+use node_runtime::{Repeats, Unreported};
 use quay_client::{Client, Error};
 use quay_state::{Action, KeyUse, Outcome, PaymentKey, Request, Signer, key_fee};
 use serde_json::Value;
 
 /// Makes the transfer or withdrawal that `action` gives, unless the run that left `unreported` did,
-/// and has `report` tell the user, with the withdrawal's number if it is one.
+/// and prints the `result`, which is given the withdrawal's number if it is one. The caller then exits
+/// by `repeats`.
 ///
 /// The note holds a payment key. Quay pays a key once, on this bridge and any that replaces it.
 pub async fn pay_once(
     (quay, signer): (&Client, &Signer),
-    unreported: &Unreported,
+    (unreported, repeats): (&Unreported, &Repeats),
     action: impl AsyncFnOnce() -> anyhow::Result<Action>,
-    report: impl FnOnce(Option<u64>),
+    result: impl FnOnce(Option<u64>) -> String,
 ) -> anyhow::Result<()> {
+    if unreported.read::<Value>()?.is_none() {
+        repeats.check()?;
+    }
     let (paid, _running) = loop {
         let fresh = serde_json::to_value(PaymentKey(bitcoin::secp256k1::rand::random()))?;
         let (note, running) = unreported.read_or_keep(fresh)?;
@@ -28,8 +32,7 @@ pub async fn pay_once(
             Some(Outcome::Refused(_)) | None => unreported.forget()?,
         }
     };
-    report(paid.with_context(|| unreported.advice())?);
-    unreported.forget()
+    unreported.report(&result(paid.with_context(|| unreported.advice())?), repeats)
 }
 
 async fn pay_under(

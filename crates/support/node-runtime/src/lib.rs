@@ -16,6 +16,7 @@ mod limiter;
 pub mod logs;
 mod metrics;
 mod monitor;
+mod repeats;
 pub mod retry;
 mod runtime;
 mod secret;
@@ -35,6 +36,7 @@ pub use limiter::{
 };
 pub use metrics::{Counter, Gauge, Gauges, Histogram, Metrics};
 pub use monitor::{Condition, Health, Monitor, PROCESS, QUAY_CAUGHT_UP, process_id};
+pub use repeats::{Repeated, Repeats};
 pub use runtime::{Shutdown, outlive_hangups, panic_text, run, runtime, shutdown_on_signal};
 pub use secret::{Passphrase, Secret, SecretError};
 pub use secure::{Certificate, Credentials, ProvenKey};

@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use serde::{Serialize, de::DeserializeOwned};
 
+use crate::Repeats;
+
 /// A note about one payment. Keep it before sending anything, and forget it once the user is told.
 pub struct Unreported(PathBuf);
 
@@ -54,6 +56,13 @@ impl Unreported {
             .with_context(|| format!("can't read {}", self.0.display()))?;
         file.try_lock().context("an equal command is still running")?;
         Ok(file)
+    }
+
+    /// Prints the payment's `result`, and leaves that in `repeats` in place of this note.
+    pub fn report(&self, result: &str, repeats: &Repeats) -> anyhow::Result<()> {
+        println!("{result}");
+        repeats.note(result)?;
+        self.forget()
     }
 
     /// The next run makes a new payment.

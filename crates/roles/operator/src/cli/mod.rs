@@ -33,6 +33,9 @@ pub enum Command {
         /// End before the payment is buried. Nothing then sends it again if Keelchain drops it.
         #[arg(long)]
         no_wait: bool,
+        /// Pay even if the same command has paid in the last 15 minutes.
+        #[arg(long, action = clap::ArgAction::Count)]
+        again: u8,
     },
     /// List every operator, with its standing and its bond.
     Seats,
@@ -91,6 +94,9 @@ pub enum Command {
         coins: Amount,
         /// Where to [default: this operator's wallet]
         address: Option<Address<NetworkUnchecked>>,
+        /// Pay even if the same command has paid in the last 15 minutes.
+        #[arg(long, action = clap::ArgAction::Count)]
+        again: u8,
     },
     /// Get back this operator's withdrawals that nobody has paid in time.
     Reclaim {
@@ -124,8 +130,8 @@ pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
             let console = Console::of(console_listen, &data_dir);
             reading.run(console, async || open().await?.statement().await).await
         }
-        Command::Send { coins, address, no_wait } => {
-            open().await?.send(coins, address, !no_wait).await
+        Command::Send { coins, address, no_wait, again } => {
+            open().await?.send((coins, address), !no_wait, again).await
         }
         Command::Seats => open().await?.show_seats().await,
         Command::Admit { key } => open().await?.admit(key).await,
@@ -138,7 +144,9 @@ pub async fn run(config_file: &Path, command: Command) -> anyhow::Result<()> {
             open().await?.rotate(&OperatorClient::open(&to).await?, url, stolen).await
         }
         Command::Cash { no_wait } => open().await?.cash(!no_wait).await,
-        Command::Withdraw { coins, address } => open().await?.withdraw(coins, address).await,
+        Command::Withdraw { coins, address, again } => {
+            open().await?.withdraw(coins, address, again).await
+        }
         Command::Reclaim { from_vault } => open().await?.reclaim(from_vault).await,
         Command::Cancel => open().await?.cancel().await,
         Command::Drain { address, no_wait } => open().await?.drain(address, !no_wait).await,

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, sync::Arc};
 use anyhow::{Context, bail, ensure};
 use bitcoin::{Address, Amount, OutPoint, Transaction, TxOut, address::NetworkUnchecked};
 use books::Statement;
-use node_runtime::Unreported;
+use node_runtime::{Repeats, Unreported};
 use quay_state::{bridge::BridgeAction, keys};
 use tx_graph::{Coin, OperatorId, Payment, output::KeyOutput};
 
@@ -37,15 +37,16 @@ impl OperatorClient {
     /// lock on them. A key that has never had a seat has no Payouts.
     pub(super) async fn send(
         &self,
-        amount: Amount,
-        address: Address<NetworkUnchecked>,
+        (amount, address): (Amount, Address<NetworkUnchecked>),
         waits: bool,
+        again: u8,
     ) -> anyhow::Result<()> {
         let (id, own) = (self.seat_if_any().await?.map(|it| it.0), KeyOutput::wallet(self.key()));
         let keelchain = keel_client::Client::new(&self.config.keelchain);
         let outputs = vec![TxOut { value: amount, script_pubkey: script_of(address)? }];
         let name = format!("send {amount} {}", outputs[0].script_pubkey);
         let unreported = Unreported::of(&self.config.data_dir, &name);
+        let repeats = Repeats::of_node(&self.config.data_dir, &name, again);
         let settle = async |payment: &Transaction| {
             if waits {
                 return self.see_buried(id, payment).await.with_context(|| unreported.advice());
@@ -57,11 +58,14 @@ impl OperatorClient {
             let _running = unreported.hold()?;
             if self.finish_sending(id, &earlier).await.with_context(|| unreported.advice())? {
                 settle(&earlier).await?;
-                println!("An earlier run sent {} in {}.", coins(amount), earlier.compute_txid());
-                return unreported.forget();
+                let txid = earlier.compute_txid();
+                let result = format!("An earlier run sent {} in {txid}.", coins(amount));
+                unreported.report(&result, &repeats)?;
+                repeats.exit();
             }
             unreported.forget()?;
         }
+        repeats.check()?;
         // A tenth over the going rate, or the node would take the payment for stuck and replace it.
         let going = keelchain.fee_rate().await?.to_sat_per_kwu();
         let fee_rate = bitcoin::FeeRate::from_sat_per_kwu(going + going.div_ceil(10));
@@ -84,8 +88,9 @@ impl OperatorClient {
                 let _running = unreported.hold()?;
                 keelchain.send(&signed).await.with_context(|| unreported.advice())?;
                 settle(&signed).await?;
-                println!("Sent {} in {txid}, for a fee of {fee}.", coins(amount));
-                return unreported.forget();
+                let result = format!("Sent {} in {txid}, for a fee of {fee}.", coins(amount));
+                unreported.report(&result, &repeats)?;
+                repeats.exit();
             }
         }
         bail!("the node used each choice of coins first, and nothing was sent; try again")

@@ -2,7 +2,7 @@
 
 use anyhow::{anyhow, ensure};
 use bitcoin::{Address, Amount, ScriptBuf, address::NetworkUnchecked};
-use node_runtime::Unreported;
+use node_runtime::{Repeats, Unreported};
 use quay_state::{
     bridge::{BridgeAction, ReclaimForm, Withdrawal, WithdrawalId, WithdrawalStatus},
     keys,
@@ -17,11 +17,13 @@ impl OperatorClient {
         &self,
         amount: Amount,
         address: Option<Address<NetworkUnchecked>>,
+        again: u8,
     ) -> anyhow::Result<()> {
         let own = ScriptBuf::from(KeyOutput::wallet(self.key()).script_pubkey());
         let script = address.map_or(Ok(own), script_of)?;
-        let unreported =
-            Unreported::of(&self.config.data_dir, &format!("withdraw {amount} {script}"));
+        let order = format!("withdraw {amount} {script}");
+        let unreported = Unreported::of(&self.config.data_dir, &order);
+        let repeats = Repeats::of_node(&self.config.data_dir, &order, again);
         let action = async || {
             let fee_rate = self.row(&keys::keelchain(&())).await?.fee_rate;
             let traffic = self.row(&keys::traffic(&())).await?;
@@ -32,11 +34,13 @@ impl OperatorClient {
             eprintln!("The fee is {} now, and {} at most.", coins(fee), coins(fee_max));
             Ok(BridgeAction::Withdraw { script, amount, fee_max }.into())
         };
-        let report = |id: Option<u64>| {
+        let result = |id: Option<u64>| {
             let name = id.map_or("The withdrawal".to_owned(), |id| format!("Withdrawal {id}"));
-            println!("{name} pays {}.", coins(amount));
+            format!("{name} pays {}.", coins(amount))
         };
-        books::pay_once((&self.quay, &self.signer), &unreported, action, report).await
+        books::pay_once((&self.quay, &self.signer), (&unreported, &repeats), action, result)
+            .await?;
+        repeats.exit()
     }
 
     pub(super) async fn reclaim(&self, from_vault: bool) -> anyhow::Result<()> {

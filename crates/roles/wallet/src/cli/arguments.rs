@@ -38,8 +38,9 @@ pub struct Arguments<C: Subcommand = Command> {
     /// Return once the request is made; `status` shows the rest.
     #[arg(long, global = true)]
     pub no_wait: bool,
-    /// Pay even if an earlier run of this command has made the same payment, or may have. If that
-    /// run had --again too, give it once more than that run did.
+    /// Pay even if an earlier run of this command has made the same payment, or may have. Without
+    /// this or --id, a repeat with --yes within 15 minutes pays nothing, and exits with 3. If that
+    /// run had --again too and was interrupted, give it once more than that run did.
     #[arg(long, global = true, action = clap::ArgAction::Count)]
     pub again: u8,
     /// A name of your own for a `send`, `send-many`, `lock make` or `withdraw`. However often
@@ -209,6 +210,21 @@ impl Command {
             return Ok(Self::Send { amount, to, memo: String::new() });
         }
         Ok(self)
+    }
+
+    /// What tells a retry of this command from another payment, if it pays. A link counts as one
+    /// payment on either ledger.
+    pub(super) fn repeated_as(&self) -> Option<String> {
+        let order = self.order().ok()?;
+        Some(match self {
+            Self::Pay { payee, .. }
+                if let Ok((_, Some(PaymentLink { quay: Some(to), .. }))) = payee.clone().link() =>
+            {
+                format!("{order} {to}")
+            }
+            Self::Deposit(Deposit { fast: true, .. }) => order + " --fast",
+            _ => order,
+        })
     }
 
     /// The payment that this asks for, in words that are the same at every run.

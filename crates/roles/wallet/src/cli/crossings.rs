@@ -1,5 +1,10 @@
 //! `withdraw`, and what it shares with `deposit`.
 
+use std::{
+    cell::OnceCell,
+    time::{Duration, Instant},
+};
+
 use anyhow::{Context, ensure};
 use quay_state::bridge::{Withdrawal, WithdrawalId};
 use serde_json::json;
@@ -12,6 +17,9 @@ use crate::{Bridge, Warning, WithdrawalProgress};
 
 const NO_DEADLINE: &str = "With no deadline it is outside the promise of a payout within 2 hours: \
     it waits behind all others, and you can reclaim it if nobody pays.";
+/// How long `withdraw` goes on waiting for one that has timed out, since an operator can pay it until it
+/// is reclaimed. A devnet's whole timeout is shorter than one stall of its machine.
+const OVERDUE_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Session {
     pub(super) async fn withdraw(&mut self, asked: Withdraw) -> anyhow::Result<Report> {
@@ -65,7 +73,7 @@ impl Session {
                 ensure!(fee <= fee_max, "{quote}; raise --max-fee, or wait for fees to fall");
                 let usually =
                     if has_deadline { expectation } else { format!(" {NO_DEADLINE}{expectation}") };
-                self.confirm(&format!("{quote}, and at most {}.{usually}", coins(fee_max)))?;
+                self.confirm_new(&format!("{quote}, and at most {}.{usually}", coins(fee_max)))?;
                 let request = if has_deadline {
                     self.bridge.withdrawal(&self.signer, script, amount, fee_max)
                 } else {
@@ -90,13 +98,23 @@ impl Session {
         if self.key.is_some() && self.is_resumed {
             self.check_not_returned((first..first + parts).collect()).await?;
         }
-        let is_done = |progress: &_| {
-            !matches!(
-                progress,
-                WithdrawalProgress::Waiting { .. } | WithdrawalProgress::Sent { .. }
-            )
+        let overdue_since = OnceCell::new();
+        let is_done = |progress: &_| match progress {
+            WithdrawalProgress::Waiting { .. } | WithdrawalProgress::Sent { .. } => false,
+            WithdrawalProgress::Reclaimable => {
+                overdue_since.get_or_init(Instant::now).elapsed() >= OVERDUE_PATIENCE
+            }
+            _ => true,
         };
-        self.follow_withdrawals((first..first + parts).map(WithdrawalId), is_done).await
+        // One that is only late can still be paid, which `--no-wait` leaves to `status`.
+        let waits = self.waits;
+        let has_failed = |progress: &_| match progress {
+            WithdrawalProgress::Reclaiming { .. } | WithdrawalProgress::Reclaimed => true,
+            WithdrawalProgress::Mined { .. } | WithdrawalProgress::Paid { .. } => false,
+            _ => waits,
+        };
+        let ids = (first..first + parts).map(WithdrawalId);
+        self.follow_withdrawals(ids, is_done, has_failed).await
     }
 
     /// A withdrawal's fee, and whether it will have a deadline. It goes without one if the lanes have
@@ -131,6 +149,7 @@ impl Session {
         &mut self,
         ids: impl IntoIterator<Item = WithdrawalId>,
         is_done: impl Fn(&WithdrawalProgress) -> bool,
+        has_failed: impl Fn(&WithdrawalProgress) -> bool,
     ) -> anyhow::Result<Report> {
         let (mut lines, waits) = (Vec::new(), self.waits);
         for id in ids {
@@ -140,6 +159,7 @@ impl Session {
                 None => Ok(WithdrawalProgress::Ended),
             };
             let progress = self.follow(&format!("withdrawal {id}"), look, &is_done).await?;
+            self.is_undelivered |= has_failed(&progress);
             lines.push(self.withdrawal_line(
                 id,
                 self.bridge.read_withdrawal(id).await?.as_ref(),

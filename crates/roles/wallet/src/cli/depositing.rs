@@ -73,6 +73,14 @@ impl SweepCost {
     }
 }
 
+fn is_never_minted(progress: DepositProgress) -> bool {
+    use DepositProgress::{Lost, Refundable, Refunded, Refunding, Unsweepable};
+    matches!(
+        progress,
+        Unsweepable { .. } | Refundable | Refunding { .. } | Refunded { .. } | Lost { .. }
+    )
+}
+
 impl Session {
     pub(super) async fn deposit(&mut self, asked: Deposit) -> anyhow::Result<Report> {
         if let Some(Size::Coins(amount)) = asked.amount {
@@ -112,7 +120,7 @@ impl Session {
             let draft = draft?;
             self.keys.keypair()?;
             let (description, caution) = self.describe_deposit(&draft, terms).await?;
-            self.confirm(&description)?;
+            self.confirm_new(&description)?;
             caution.map_or(Ok(()), |caution| self.confirm(&caution))?;
             self.send_first(draft).await?
         };
@@ -122,7 +130,10 @@ impl Session {
             let outpoint = OutPoint::new(txid, 0);
             match self.follow_deposit(outpoint, address.opening()).await? {
                 DepositProgress::Dropped => txid = self.send_again().await?,
-                progress => return Ok(self.deposit_line(outpoint, progress)),
+                progress => {
+                    self.is_undelivered = is_never_minted(progress);
+                    return Ok(self.deposit_line(outpoint, progress));
+                }
             }
         }
     }
@@ -313,7 +324,8 @@ impl Session {
             }
             Ok(progress)
         };
-        self.follow("deposit", look, |it| !it.is_under_way()).await
+        let is_held = |progress: &_| matches!(progress, DepositProgress::Held { .. });
+        self.follow("deposit", look, |it| !it.is_under_way() && !is_held(it)).await
     }
 
     pub(super) fn deposit_line(&self, outpoint: OutPoint, progress: DepositProgress) -> Report {

@@ -18,6 +18,9 @@ use tempfile::NamedTempFile;
 use super::memory::Memory;
 use crate::{Descriptor, Keys};
 
+/// What releases up to 0.3.0 wrote. They can't read what this one saves, and say so only by its version.
+const FIRST_VERSION: u32 = 1;
+
 /// The file's contents. Only its owner can read it.
 #[derive(Serialize, Deserialize)]
 pub struct WalletFile {
@@ -134,8 +137,11 @@ impl WalletFile {
             format!("can't read the wallet {}; make one with `ferry wallet new`", path.display())
         })?;
         let Stamp { version } = serde_json::from_str(&text).with_context(|| damaged(path))?;
-        WALLET_FILE.check(version).with_context(|| format!("can't use {}", path.display()))?;
+        if version != FIRST_VERSION {
+            WALLET_FILE.check(version).with_context(|| format!("can't use {}", path.display()))?;
+        }
         let mut file: Self = serde_json::from_str(&text).with_context(|| damaged(path))?;
+        file.version = WALLET_FILE.version;
         super::old_requests::rename(&mut file.networks, text.as_bytes())
             .with_context(|| damaged(path))?;
         Ok(file)
@@ -242,6 +248,18 @@ pub(super) fn folder_of(path: &Path) -> &Path {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_released_file_opens_and_is_saved_with_a_version_that_its_release_refuses() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, words) = (folder.path().join("wallet"), Keys::new_mnemonic());
+        let released = serde_json::json!({ "version": 1, "mnemonic": words.to_string() });
+        std::fs::write(&path, released.to_string()).unwrap();
+        WalletFile::read(&path).unwrap().save(&path).unwrap();
+        let Stamp { version } = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        assert_eq!(version, 2);
+        assert_eq!(WalletFile::read(&path).unwrap().mnemonic(&path).unwrap(), words);
+    }
 
     #[test]
     fn a_lock_that_cannot_be_written_is_still_held() {

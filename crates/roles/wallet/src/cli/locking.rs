@@ -110,7 +110,7 @@ impl Session {
             return Ok((request, fee));
         }
         let words = Wording { is_devnet }.action(&action)?;
-        self.confirm(&format!("{words}\nThe fee is {}.", coins(fee)))?;
+        self.confirm_new(&format!("{words}\nThe fee is {}.", coins(fee)))?;
         Ok((self.pay_under_id(self.signer.sign(plain_fee, action)).await?.0, fee))
     }
 

@@ -8,6 +8,7 @@ mod cancelling;
 mod crossings;
 mod customers;
 mod depositing;
+mod ending;
 mod estimates;
 mod file;
 mod invoice_arguments;
@@ -59,6 +60,7 @@ use arguments::Target;
 pub use arguments::{Arguments, Command, Deposit, Ledger, Making, Payee, Replace, Size, Withdraw};
 pub use asking::confirm;
 use bip39::Mnemonic;
+use ending::Undelivered;
 pub use file::WalletFile;
 use invoice_arguments::InvoiceCommand;
 use lock_arguments::LockCommand;
@@ -79,17 +81,25 @@ const WORDS_BYTES_MAX: u64 = 65_536;
 /// How long owners have to sign a request: over a weekend.
 const VALID_HOURS: u64 = 72;
 
-/// Runs one command, and prints its result.
+/// Runs the process's command, and prints its result. One that has paid ends the process.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let as_json = arguments.json;
-    perform(arguments).await.inspect_err(|error| {
+    perform(arguments, true).await.inspect_err(|error| {
         if as_json {
-            println!("{}", json!({ "error": format!("{error:#}") }));
+            let undelivered = error.downcast_ref::<Undelivered>();
+            let mut json = undelivered.map_or(json!({}), |it| it.0.json.clone());
+            json["error"] = format!("{error:#}").into();
+            println!("{json}");
         }
     })
 }
 
-async fn perform(arguments: Arguments) -> anyhow::Result<()> {
+/// Runs a command other than `swap` as one step of a program, which no later command is a retry of.
+pub async fn run_as_step(arguments: Arguments) -> anyhow::Result<()> {
+    perform(arguments, false).await
+}
+
+async fn perform(arguments: Arguments, may_be_retried: bool) -> anyhow::Result<()> {
     let Arguments { wallet, network, json, yes, no_wait, again, id, unsigned, command } = arguments;
     let Unsigned { unsigned, valid_hours } = unsigned;
     anyhow::ensure!(
@@ -157,8 +167,10 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
             if let Some(id) = &id {
                 let is_on_quay = !matches!(command, Command::Pay { .. } | Command::Deposit(_));
                 session.name_payment(id, command.order()?, is_on_quay)?;
+            } else if may_be_retried {
+                session.repeats = command.repeated_as().map(|order| session.repeats_of(&order));
             }
-            let mut report = match session.earlier_result().await? {
+            let report = match session.earlier_result().await? {
                 Some(report) => report,
                 None => {
                     if let Some(id) = &id {
@@ -167,14 +179,7 @@ async fn perform(arguments: Arguments) -> anyhow::Result<()> {
                     in_session(&mut session, command).await?
                 }
             };
-            if session.is_resumed {
-                report.json["resumed"] = true.into();
-            }
-            if !session.warnings.is_empty() {
-                report.json["warnings"] = json!(session.warnings);
-            }
-            report.print(json);
-            return session.finish(report);
+            return session.end(report, json);
         }
     };
     report.print(json);

@@ -43,7 +43,10 @@ impl Session {
                 return Ok(self.export(&draft));
             }
             self.keys.keypair()?;
-            self.confirm(&format!("Pay {amount} to {to}, for a fee of {}.", coins(draft.fee())))?;
+            self.confirm_new(&format!(
+                "Pay {amount} to {to}, for a fee of {}.",
+                coins(draft.fee())
+            ))?;
             (self.send_first(draft).await?, output.value)
         };
         Ok(Report {
@@ -107,7 +110,7 @@ impl Session {
                 if (paying::COINS_A_PAYMENT_MAX..count).contains(&spent) {
                     eprintln!(
                         "Only the largest {spent} of the wallet's {count} outputs fit in one \
-                         transaction. Move the rest with another."
+                         transaction. To move the rest, run this with --again."
                     );
                 }
                 (draft.unsigned().output[0].clone(), Ok(draft))

@@ -4,7 +4,8 @@
 //! A command that finds its own payment there finishes that one, and makes no other. If it can't tell
 //! that finishing it is what the user means, it fails until it is given `--again`, once more
 //! often than the command that made the payment had it. A payment that is passed over stays in the
-//! file, since its own command may still be running, or be run again.
+//! file, since its own command may still be running, or be run again. [`super::ending`] guards against
+//! a retry after the result.
 
 use std::time::SystemTime;
 
@@ -90,7 +91,7 @@ impl Session {
         let id = match made {
             Some(Made::OnQuay(id, _)) => id,
             _ => {
-                self.confirm(&format!(
+                self.confirm_new(&format!(
                     "Send {} to {to}, for a fee of {}.",
                     coins(amount),
                     coins(fee)

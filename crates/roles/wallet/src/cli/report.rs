@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use super::needs::Needs;
 use crate::Keys;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Report {
     pub(super) text: String,
     pub(super) json: Value,

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use node_runtime::Repeats;
 use quay_state::{PaymentKey, Signer, bridge::Delays, keys};
 use tx_graph::{DepositTerms, RosterId};
 
@@ -41,6 +42,10 @@ pub(super) struct Session {
     pub(super) order: Option<String>,
     /// Whether an earlier run had made it.
     pub(super) is_resumed: bool,
+    /// What earlier runs have left, if it pays and has no `--id`.
+    pub(super) repeats: Option<Repeats>,
+    /// Whether what it has waited for has ended otherwise than by arriving.
+    pub(super) is_undelivered: bool,
     /// What the user has been warned of.
     pub(super) warnings: Vec<Warning>,
     pub(super) waits: bool,
@@ -70,6 +75,8 @@ impl Session {
             key: None,
             order: None,
             is_resumed: false,
+            repeats: None,
+            is_undelivered: false,
             warnings: Vec::new(),
             waits,
             asks_first: true,
@@ -94,6 +101,12 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// It holds the wallet to the last, or an equal command that waits would see this one as cut short.
+    pub(super) fn exit(mut self, repeats: Repeats) -> ! {
+        self.running = None;
+        repeats.exit()
     }
 
     /// What every command that signs a request does first.

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 
 use super::{
     Report, Session, asking, coins,
+    ending::check_is_meant,
     swap_arguments::{Making, SwapCommand, Taking},
 };
 use crate::swaps::{
@@ -39,18 +40,28 @@ pub(super) async fn run(
     swapper.reserved = session.reserved_coins();
     let (asks_first, interval) = (session.asks_first, swapper.round_interval());
     session.save()?;
-    drop(session);
     let mut run = Run { swapper, interval, shown: BTreeMap::new() };
     let (taking, confirmations) = match command {
-        SwapCommand::Make(making) => return run.make(making, as_json).await,
-        SwapCommand::Finish => return run.finish(waits).await.map(|report| report.print(as_json)),
+        SwapCommand::Make(making) => {
+            drop(session);
+            return run.make(making, as_json).await;
+        }
+        SwapCommand::Finish => {
+            drop(session);
+            return run.finish(waits).await.map(|report| report.print(as_json));
+        }
         SwapCommand::In(taking) => (taking, None),
         SwapCommand::Out { taking, confirmations } => (taking, Some(confirmations)),
     };
     let name = Digest::of("wallet/swap-order", &(confirmations.is_some(), taking.amount, again));
+    let repeats = session.repeats_of(&format!("swap {name}"));
+    drop(session);
     let Taking { amount, maker, max_fee } = taking;
     let order = Order { amount, fee_max: max_fee, confirmations };
-    let agree = |deal: &Deal| agree(deal, order.direction(), asks_first);
+    let agree = |deal: &Deal| {
+        check_is_meant(&repeats, asks_first)?;
+        agree(deal, order.direction(), asks_first)
+    };
     let taken = run.swapper.take(name, (&MakerClient::new(&maker), order), &agree).await;
     let Taken { lock, is_resumed, refusal } =
         taken.map_err(|error| match error.is::<TooDear>() {
@@ -66,13 +77,16 @@ pub(super) async fn run(
         eprintln!("The maker may not pay: {error:#}. If it doesn't, the lock returns by itself.");
     }
     let progress = run.follow(lock).await?;
-    let is_swapped = progress.state == Some(Stage::Swapped);
+    let (report, is_swapped) = (report(&progress), progress.state == Some(Stage::Swapped));
     if is_swapped {
-        report(&progress).print(as_json);
+        report.print(as_json);
+    }
+    if is_swapped || progress.state == Some(Stage::Lost) {
+        repeats.note(&report.text)?;
     }
     run.swapper.forget_order(name);
-    ensure!(is_swapped, "{}", report(&progress).text);
-    Ok(())
+    ensure!(is_swapped, "{}", report.text);
+    repeats.exit()
 }
 
 /// Shows the price, and fails unless the user agrees.

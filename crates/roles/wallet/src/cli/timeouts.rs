@@ -261,14 +261,17 @@ impl Session {
         }
         let is_done =
             |it: &_| matches!(it, Mined { .. } | Paid { .. } | Reclaimed | Stalled | Ended);
-        let Some(purse) = purse else { return self.follow_withdrawals(ids, is_done).await };
+        let has_failed = |it: &_| *it == Stalled;
+        let Some(purse) = purse else {
+            return self.follow_withdrawals(ids, is_done, has_failed).await;
+        };
         let keelchain = self.bridge.keelchain.clone();
         let mut bumper = Bumper::new(self.bridge.clone(), ids.clone(), purse);
         if !self.waits {
             bump(&mut bumper).await.iter().for_each(|line| eprintln!("{line}"));
         }
         tokio::select! {
-            report = self.follow_withdrawals(ids, is_done) => report,
+            report = self.follow_withdrawals(ids, is_done, has_failed) => report,
             never = keep_bumping(bumper, &keelchain) => match never {},
         }
     }
