@@ -983,3 +983,4 @@ A second equal payment now [needs `--again`](repeated-commands.md). No assertion
 | `of_a_rejected_payment_and_the_next_only_one_lands` | Its second payment is of 0.4 coin, not 0.5, since `--again` would pass over the refusal that it checks. | Not yet |
 | `a_genesis_wallet_or_network_file_of_another_version_…` | The newer wallet file is of version 3. | Not yet |
 | `a_strangers_locks_stall_no_restored_wallet_and_fill_no_maker` | It asks for its quote, which takes two coins, once those are [buried](bugs/NL2-a-funding-that-cant-be-cancelled.md). The maker has taken no round meanwhile, so it still has all 257 swaps. | Not yet |
+| `one_whose_last_messages_reach_only_some_…` | Its limit is back from 2 s to 1.5, now that [the cause is cured](bugs/N800-a-backlog-too-large-for-any-turn.md#a-voter-that-asks-the-dead), and its name says so. Its clock is seeded, and the worst of 13 seeds is 1.29 s. | Not yet |
