@@ -19,6 +19,8 @@ The first node's own rejection was never read. So on a starved machine any rejec
 
 During those 3 s the client goes on reading from the nodes that have said nothing. It sends nothing more, and nodes that have acknowledged are dropped as before, so an overload keeps no more streams open.
 
+A client still hangs up on its oldest call when more nodes are slow than can cheat, and `Held` is then its true answer. The fix's own test first gave each node 50 ms, and failed in that way on a starved machine.
+
 Every caller that matches on the client's errors was read.
 
 | caller | with `Held` | now |

@@ -27,21 +27,16 @@ impl Sink for Holder {
 /// A client that asks a holder first and then three honest nodes, and what the holder takes.
 fn behind_a_holder(chain: &Arc<Chain>, timeout_s: u64) -> (Client, mpsc::Receiver<Request>) {
     let (holder, held) = mpsc::channel(64);
-    let honest = [(); 3].map(|()| chain.clone() as Arc<dyn Sink>);
-    (behind(chain, Arc::new(Holder(holder)), honest, timeout_s), held)
-}
-
-fn behind(chain: &Chain, first: Arc<dyn Sink>, rest: [Arc<dyn Sink>; 3], timeout_s: u64) -> Client {
-    let urls = [first].into_iter().chain(rest);
-    let urls = urls
-        .map(|sink| serve(quay_api::router(chain.replica.clone(), sink, &Monitor::new("test"))));
+    let holder = Arc::new(Holder(holder));
+    let holder = serve(quay_api::router(chain.replica.clone(), holder, &Monitor::new("test")));
+    let urls = [holder, chain.serve(), chain.serve(), chain.serve()];
     let options = Options {
         first_choices: 1,
         submit_patience: Duration::from_millis(100),
         timeout: Duration::from_secs(timeout_s),
         ..Options::default()
     };
-    Client::with_options(chain.replica.network().clone(), urls, options).unwrap()
+    (Client::with_options(chain.replica.network().clone(), urls, options).unwrap(), held)
 }
 
 fn pauper() -> AccountKey {
@@ -107,7 +102,14 @@ async fn a_node_that_is_only_slow_to_reject_a_payment_leaves_no_doubt() {
     let node = |after| {
         Arc::new(InTurn { chain: chain.clone(), given: given.clone(), after }) as Arc<dyn Sink>
     };
-    let answer = behind(&chain, node(2), [0; 3].map(node), 60).submit(unpayable(&chain)).await;
+    let urls = [2, 0, 0, 0].map(|after| {
+        serve(quay_api::router(chain.replica.clone(), node(after), &Monitor::new("test")))
+    });
+    // The client would hang up on the first node if the second ran out of time too.
+    let (submit_patience, timeout) = (Duration::from_secs(20), Duration::from_secs(180));
+    let options = Options { first_choices: 1, submit_patience, timeout, ..Options::default() };
+    let client = Client::with_options(chain.replica.network().clone(), urls, options).unwrap();
+    let answer = client.submit(unpayable(&chain)).await;
     assert!(matches!(answer, Err(Error::Rejected(Rejection::FeeUnpayable { .. }))), "{answer:?}");
 }
 
