@@ -983,3 +983,10 @@ A second equal payment now [needs `--again`](repeated-commands.md). No assertion
 | `of_a_rejected_payment_and_the_next_only_one_lands` | Its second payment is of 0.4 coin, not 0.5, since `--again` would pass over the refusal that it checks. | Not yet |
 | `a_genesis_wallet_or_network_file_of_another_version_…` | The newer wallet file is of version 3. | Not yet |
 | `a_strangers_locks_stall_no_restored_wallet_and_fill_no_maker` | It asks for its quote, which takes two coins, once those are [buried](bugs/NL2-a-funding-that-cant-be-cancelled.md). The maker has taken no round meanwhile, so it still has all 257 swaps. | Not yet |
+
+## Promised coins, and the last failing seeds
+
+| test | change | review |
+| --- | --- | --- |
+| The simulation's books, of a payment to itself | A dear one is priced by the largest recent payment of the same coin, since a replacement must pay that one's whole fee ([MY3](bugs/MY3-dear-payments-to-itself.md)). The rates and the ceiling are as they were. **Looser** by that case. | Not yet |
+| The end of a simulated run | Its 150 blocks were derived for one claim, but a receipt claims small lots one after another, for as long as its credit lasts. Where credit must be repaid, a run now goes on while an honest Release was buried in the last 48 blocks, if all other work had ended within the 150. **Looser** by that case. | Not yet |

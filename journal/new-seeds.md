@@ -92,6 +92,20 @@ so with 2-second blocks it had 12 to 20 blocks, and by then Quay had stopped pla
 
 Now a lot adds its eighth when its graph is stored. A coordinator that works has as long as before, and one that doesn't has the time of one lot. Quay stores graphs unverified, so a cheat can still earn the whole time with junk.
 
+## With poor operators that report their coins
+
+[Seventeen of 10,000](runs/simulation-and-fuzzing.md#with-stakes-from-fees-gathering-and-reports-of-coins) failed. Three were a wrong check, and the rest had five causes.
+
+| seeds | cause | cured in |
+| ---: | --- | --- |
+| 4 | [Promised coins were spent](promised-coins.md) | Quay's rules |
+| 4 | [Rising fees outran a payment for stake outputs](bugs/N2700-rising-fees-hold-up-a-stake-tree.md) | The operator |
+| 1 | [A coin was locked behind its own lane](bugs/ND1-a-coin-locked-behind-its-own-lane.md) | Quay's rules |
+| 2 | [A payment to itself was dear](bugs/MY3-dear-payments-to-itself.md) | The operator for one, and the books for the other |
+| 3 | With the veto on, 250 coins of credit took a dozen small lots, one for each burial, and then had one cut for the rest | [The books](changed-tests.md), whose limit allowed for one claim |
+
+Splitting a receipt would let those claims run side by side. That is a new spend of receipts, for a vault with no lot over 25 coins, and was not built.
+
 ## Some that still fail
 
 None loses a user's coins, and the checks are unchanged. With the two cures above, 2 of 83,000 new seeds failed ([the runs](runs/simulation-and-fuzzing.md)), and no bid passed the limit.

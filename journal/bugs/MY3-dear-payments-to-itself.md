@@ -1,12 +1,13 @@
 # MY3: An operator's payment to itself can cost more than the simulation's books allow
 
 Component: operator
-Status: open
-Tests: none
+Status: fixed
+Tests: `seed_7104045_a_spike_makes_no_payment_to_itself_dear_for_the_sake_of_its_outputs`
 
-Two new seeds with `--reporting` failed with "gave its coins away". No output went to a stranger, and both fees are under the operator's own limit of 0.5 coin. We read only the ends of their traces, so either the operator or the books may be wrong.
+Two new seeds with `--reporting` failed with "gave its coins away". No output went to a stranger, and both fees were under the operator's own limit of 0.5 coin. They had different causes.
 
-| seed | the payment | its fee |
-| --- | --- | ---: |
-| 7100304, of `--hard-times` | It joins 50 coins, as fees pass 250 times normal. [N2405](N2405-a-dear-payment-to-itself.md) was like it | 0.10 coin |
-| 7104045 | It buys a stake tree. A reorg of 4 undid it during a storm of claims, so it probably had to outbid its own children | 0.16 coin |
+**Seed 7104045: the operator.** A reorg undid a payment with 24 outputs during a storm of claims. A batch waited for its coin, so it bid as that Payout would have, and paid 0.16 coin. We had guessed that it outbid its own children.
+It gave up its outputs only above 0.5 coin. It now does so above 0.09, if that halves the fee. With no outputs that bid costs 0.016.
+
+**Seed 7100304, of `--hard-times`: the books.** A payment of 3,947 vbytes fell behind fees of 250 times normal while a batch waited, and its operator restarted. The replacement had 3,216 vbytes, and by the mempool's rules had to pay all of the first one's fee, 0.10 coin.
+The books priced it by its own size. They [now](../changed-tests.md) go by the largest that it evicts.

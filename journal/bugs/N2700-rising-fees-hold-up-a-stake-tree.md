@@ -1,8 +1,8 @@
 # N2700: With the veto on, fees that keep rising leave an honest operator out of new lots
 
 Component: rules
-Status: open
-Tests: `seed_1001089_rising_fees_leave_no_operator_out_of_a_lot` (expected to fail)
+Status: fixed
+Tests: `seed_1001089_rising_fees_leave_no_operator_out_of_a_lot`, `seed_7101001_and_leave_no_deposit_unswept`, `fees_that_keep_rising_hold_up_no_payment_to_itself`
 
 ## How it shows
 
@@ -13,9 +13,10 @@ All four pass with the changes of fees left out. With the veto off none reports 
 
 ## Cause
 
-By reading: above 20 times normal, a payment with no deadline bids a tenth over the lowest rate of the last six blocks, so that it pays no passing spike. A rate that rises by more than a tenth in that time is always ahead of the bid.
+Above 20 times normal, a payment with no deadline bids a tenth over the lowest rate of the last six blocks, so that it pays no passing spike. A rate that rises by more than a tenth in that time is always ahead of the bid.
 `Climb` counts only blocks in which the payment met the going rate, so it never starts. The trace of 1001089 agrees: the operator raises its fees every second block, and has no tree by block 33.
 
-## What to try
+## Fix
 
-Let a stake tree's payment bid the going rate once Quay's clock for that operator's shortage has run for a few blocks. No fix has been tried.
+A payment to itself now bids the going rate if that is at most twice the rate that has lasted, and the fee is then at most 0.09 coin. So a spike still costs nothing, and whoever holds fees up for six blocks can only double what it paid before.
+Going by Quay's clock for the shortage would have cured an operator's own trees, and not Quay's or its reserves. All three tests failed before, and the seeds above now pass, but for 1004798, which was not played again.

@@ -11,9 +11,9 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 25 | 157
+[Operator](#operator) | 24 | 157
 [Replica](#replica) | 0 | 1
-[Rules](#rules) | 8 | 90
+[Rules](#rules) | 7 | 91
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
 [Signing](#signing) | 4 | 15
 [Storage and syncing](#storage-and-syncing) | 3 | 44
@@ -274,7 +274,6 @@ component | open | in all
 - [K68](K68-hours-need-space.md): The 2 hours were made to depend on block space and a fee ceiling, and replaced sequencers count as cheats
 - [K69](K69-nine-alone.md): The promise against nine sequencers with no operator was weakened
 - [MU2](MU2-late-on-a-starved-machine.md): `overtaken` and `outflow-one-away` paid late on a starved machine
-- [MY3](MY3-dear-payments-to-itself.md): An operator's payment to itself can cost more than the simulation's books allow
 - [N2406](N2406-late-after-a-replacement-and-reorgs.md): On a bridge with one or two lanes, repeated reorgs can make a withdrawal late
 - [N540](N540-offers-in-every-lane.md): If every lane holds a batch of which no honest operator can afford any part, a cheat's offers for them keep the queue waiting
 - [N68](N68-outage-vetoes-honest-claims.md): With the veto on, an operator that missed blocks which no sequencer or operator still holds vetoes honest claims until its owner consents
@@ -344,6 +343,7 @@ component | open | in all
 - [M7](M7-gone-with-a-stake.md): A leaver is gone while a stake of its own is still locked
 - [MO1](MO1-returning-attester-drops-its-state.md): An attester that comes back from an outage drops its whole state, and then downloads it again
 - [MR1](MR1-every-operator-becomes-full.md): When the operators on duty are lost together, every other one fetches the whole state
+- [MY3](MY3-dear-payments-to-itself.md): An operator's payment to itself can cost more than the simulation's books allow
 - [N105](N105-joiner-asks-for-no-vouch.md): An operator that leaves `operators` out of its configuration can ask no founder to vouch, and so can stay in quarantine
 - [N120](N120-tiny-lots-cost-operators.md): While no migration is signed, tiny lots make operators give stake outputs without end
 - [N1201](N1201-a-split-node-drops-a-saved-release.md): A Keelchain node that has split off makes an operator forget a saved Release
@@ -439,7 +439,6 @@ component | open | in all
 - [K13](K13-overload.md): Past its capacity, Quay accepts withdrawals that are then late, and leaves requests unanswered for over 30 seconds
 - [K39](K39-growth.md): Quay's state, and indexers' tables, grow for good
 - [K57](K57-veto-and-absence.md): With the veto on, absent operators hold up deposits
-- [N2700](N2700-rising-fees-hold-up-a-stake-tree.md): With the veto on, fees that keep rising leave an honest operator out of new lots
 - [N601](N601-fork-and-27-operators.md): Six sequencers and 27 operators can rob the vault, though an honest operator is running
 - [U16](U16-rotations-withhold-addresses.md): Rotations withhold addresses
 - [U7](U7-deposits-refunded-unswept.md): Deposits refunded unswept
@@ -488,6 +487,7 @@ component | open | in all
 - [N2301](N2301-empty-batches-keep-an-old-seal.md): An unpaid refill or opening of lanes keeps an old seal in use
 - [N2403](N2403-no-deadline-waits-for-good.md): A withdrawal with no deadline is never batched while most lanes are moving, or behind one that nobody can afford
 - [N2500](N2500-partial-payouts-read-as-a-stall.md): Quotes said that nobody pays, while operators made partial Payouts
+- [N2700](N2700-rising-fees-hold-up-a-stake-tree.md): With the veto on, fees that keep rising leave an honest operator out of new lots
 - [N2701](N2701-a-lagging-node-hides-a-cycle.md): One cheat can hold up an old batch for six blocks, if the only honest operator's node lags
 - [N2801](N2801-stored-plans-dropped-for-nothing.md): A stored plan is dropped for a signer that its Sweep doesn't need
 - [N300](N300-unused-nonce-called-spent.md): An unused nonce is called spent, so an unpaid payment counts as paid
@@ -507,6 +507,7 @@ component | open | in all
 - [N879](N879-no-room-after-a-reorg-of-moves.md): A reorg during a handover leaves no room for withdrawals, though nobody waits
 - [N881](N881-every-escape-vetoed.md): In one simulated history, a lot ends with no Escape left
 - [N882](N882-a-migration-that-never-ends.md): In one simulated history, operators pay for migrations without end
+- [ND1](ND1-a-coin-locked-behind-its-own-lane.md): After a reorg, a coin that is locked to a later batch can't pay the batch ahead of it
 - [OT14](OT14-deep-reorg-across-the-upgrade.md): A deep reorg across the upgrade from rules 2 stopped the bridge for good
 - [PC1](PC1-withdrawals-taken-while-blind.md): Quay confirms withdrawals while it can't follow Keelchain
 - [QC1](QC1-replacement-lands-too.md): A payment and its replacement both land

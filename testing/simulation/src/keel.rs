@@ -209,6 +209,13 @@ impl Keel {
         let _may_be_refused = self.ledger.prioritise(transaction.compute_txid(), by);
     }
 
+    /// The size of the largest transaction that it has lately heard of that spends `outpoint`.
+    pub(crate) fn rival_vbytes_max(&self, outpoint: OutPoint) -> u64 {
+        let heard = self.heard.values().map(|(_, transaction)| transaction);
+        let rivals = heard.filter(|it| it.input.iter().any(|it| it.previous_output == outpoint));
+        rivals.map(|it| it.vsize() as u64).max().unwrap_or(0)
+    }
+
     /// Lets a later reorg mine it.
     pub(crate) fn leak(&mut self, transaction: &Transaction) {
         let txid = transaction.compute_txid();

@@ -60,6 +60,7 @@ impl<'a> Run<'a> {
     pub(crate) fn run(mut self) -> Result<Report, Violation> {
         let (mut healed_tick, ticks_per_block) =
             (self.scenario.healed_tick(), self.scenario.ticks_per_block);
+        let mut has_only_repayment = false;
         loop {
             let _span = tracing::info_span!("at", block = self.stage.keel.tip().0).entered();
             self.ordering.idle(&mut self.stage, self.scenario.turn_ticks);
@@ -72,14 +73,15 @@ impl<'a> Run<'a> {
                 && self.shifts.are_over()
                 && tick % ticks_per_block == TICKS_PER_BLOCK / 2
             {
-                match self.books.unfinished(&self.stage, &self.users) {
-                    None => break,
-                    Some(work)
-                        if tick > healed_tick + self.drain_blocks_max() * ticks_per_block =>
-                    {
-                        return Err(Violation::Unfinished(work));
-                    }
-                    Some(_) => {}
+                let unfinished = self.books.unfinished(&self.stage, &self.users);
+                has_only_repayment |= unfinished.is_none();
+                let Some(work) = unfinished.or_else(|| self.books.unrepaid(&self.stage)) else {
+                    break;
+                };
+                if tick > healed_tick + self.drain_blocks_max() * ticks_per_block
+                    && !(has_only_repayment && self.books.is_repaying(&self.stage))
+                {
+                    return Err(Violation::Unfinished(work));
                 }
             }
         }

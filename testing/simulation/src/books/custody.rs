@@ -150,7 +150,10 @@ fn lasting_fee(stage: &SimulationStage, it: &Verified, tip: KeelHeight) -> Optio
             .iter()
             .any(|(_, it)| it.made <= tip && it.mined.is_none_or(|by| by.height > tip));
     let rate = if is_pressed { rates.max()? } else { lasting };
-    Some(fee_at(scale(rate, BID_PERCENT), it.body.vsize() as u64).min(OWN_PAYMENT_FEE_MAX))
+    // A replacement must pay the whole fee of a larger payment that it evicts.
+    let evicted_vbytes = stage.keel.rival_vbytes_max(it.body.input.first()?.previous_output);
+    let vbytes = evicted_vbytes.max(it.body.vsize() as u64);
+    Some(fee_at(scale(rate, BID_PERCENT), vbytes).min(OWN_PAYMENT_FEE_MAX))
 }
 
 /// If this is the operator's Payout, the most that the market has asked of it for its users, or that the

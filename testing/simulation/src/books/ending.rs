@@ -12,9 +12,12 @@ use crate::{Violation, roles::Users, stage::SimulationStage};
 
 /// Over 10,000 times what a claim costs at the normal rate, which is the bar of operators' policy.
 const WORTH_ITS_FEES: Amount = Amount::from_int_btc(2);
+/// Beside its timelock, a claim has this many burials to end in, or to be followed by the next.
+const BURIALS_A_CLAIM: u16 = 2;
 
 impl Books {
-    /// Some work that is not over yet. A cheat's own claims may stay unfinished for ever.
+    /// Some work that is not over yet, other than repaying operators. A cheat's own claims may stay
+    /// unfinished for ever.
     pub(crate) fn unfinished(&self, stage: &SimulationStage, users: &Users) -> Option<String> {
         (self.open_deposit(stage, users))
             .or_else(|| Some(format!("lot {} is not unswept", self.buried.overdue_lots.first()?)))
@@ -23,9 +26,33 @@ impl Books {
             .or_else(|| uncommitted_block(stage))
             .or_else(|| self.unchallenged_claim(stage))
             .or_else(|| self.waiting_exiting_operator(stage))
+            .or_else(|| super::closed_lots::find_unmigrated(stage).filter(|_| self.is_liquid))
+    }
+
+    /// Something that an honest operator's repayment still waits for.
+    pub(crate) fn unrepaid(&self, stage: &SimulationStage) -> Option<String> {
+        claimed_lot(stage)
             .or_else(|| unmerged_receipt(stage))
             .or_else(|| self.must_repay.then(|| unspent_credit(stage))?)
-            .or_else(|| super::closed_lots::find_unmigrated(stage).filter(|_| self.is_liquid))
+    }
+
+    /// Whether honest operators that must be repaid are still getting lots. A receipt claims one
+    /// for each burial, and what is left has one cut, so small lots can take any time in all.
+    pub(crate) fn is_repaying(&self, stage: &SimulationStage) -> bool {
+        let state = stage.quay.state();
+        let params = state.params();
+        let blocks = u32::from(params.take_blocks + BURIALS_A_CLAIM * params.burial_blocks);
+        let is_released = |state: &State, id| {
+            let status = state.lots.get(id).map(|lot| &lot.status);
+            matches!(status, Some(LotStatus::Released { operator, .. }) if stage.is_honest(*operator))
+        };
+        let pairs = stage.quay.log.iter().zip(stage.quay.log.iter().skip(1)).rev();
+        let mut recent = pairs.take_while(|(_, it)| state.tip().since(it.state.tip()) <= blocks);
+        self.must_repay
+            && recent.any(|(parent, block)| {
+                let mut lots = block.state.lots.iter();
+                lots.any(|(id, _)| is_released(&block.state, id) && !is_released(&parent.state, id))
+            })
     }
 
     fn open_deposit(&self, stage: &SimulationStage, users: &Users) -> Option<String> {
@@ -116,11 +143,17 @@ fn busy_lot(stage: &SimulationStage) -> Option<String> {
         LotStatus::Free if state.cut_for(lot).is_some_and(|id| !stage.is_honest(id)) => true,
         // A lot stays free until its Redeem is buried.
         LotStatus::Free => stage.keel.chain().spender(&lot.output.outpoint).is_some(),
-        LotStatus::Planned(_) => false,
-        LotStatus::Reserved(held) => stage.is_honest(held.operator),
-        LotStatus::Released { operator, .. } => stage.is_honest(*operator),
+        LotStatus::Planned(_) | LotStatus::Reserved(_) | LotStatus::Released { .. } => false,
         LotStatus::Escaping { .. } | LotStatus::Migrating(_) => true,
     })?;
+    Some(format!("lot {id} is still {:?}", lot.status))
+}
+
+fn claimed_lot(stage: &SimulationStage) -> Option<String> {
+    let state = stage.quay.state();
+    let mut lots = state.lots.iter();
+    let (id, lot) =
+        lots.find(|(_, it)| it.status.operator().is_some_and(|id| stage.is_honest(id)))?;
     Some(format!("lot {id} is still {:?}", lot.status))
 }
 

@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 
 use bitcoin::{Amount, FeeRate, TxOut};
-use params::KeelHeight;
+use params::{KeelHeight, fee_at};
 use quay_state::bridge::{BLOCK_BATCHES, BridgeAction};
 use tx_graph::{Coin, Payment};
 
@@ -206,13 +206,16 @@ impl CoinMaintenance {
 }
 
 /// Raises a payment's fee to the going rate, and beyond if blocks pass it over, as far as its coins
-/// can pay. It waits out a rate that would cost more than a full stake, but gives up its outputs
-/// first if withdrawals wait for its coins.
+/// can pay. It waits out a rate that would cost more than a full stake. If withdrawals wait for its
+/// coins, it gives up its outputs first, and also if they would double a dear fee.
 ///
 /// A reorg can leave it in the mempool with children, such as Payouts, whose fees it must replace too.
 fn keep_up(turn: &DecisionTurn, UnderWay { payment, climb, .. }: &mut UnderWay) -> Outcome {
-    let (going, own) = (shortfall::going_rate(turn), turn.context().wallet(turn.keys.id)?);
-    let draft = payment.draft(own)?;
+    let (params, own) = (turn.context().params(), turn.context().wallet(turn.keys.id)?);
+    let (draft, pressing) = (payment.draft(own)?, shortfall::going_rate(turn));
+    let is_modest =
+        |rate: &FeeRate| fee_at(LEISURELY.bid(*rate, 0), draft.vbytes()) <= climb_spend_max(params);
+    let going = turn.rising_rate().filter(is_modest).map_or(pressing, |rate| rate.max(pressing));
     let spending = payment.funding.first().and_then(|it| turn.mempool.spendings.get(&it.outpoint));
     let entry_rate = match spending {
         Some(Spending::Waiting(earlier)) if earlier.mining_rate() < going => {
@@ -220,7 +223,6 @@ fn keep_up(turn: &DecisionTurn, UnderWay { payment, climb, .. }: &mut UnderWay) 
         }
         _ => FeeRate::ZERO,
     };
-    let params = turn.context().params();
     let most = params.fee_ceiling(params.lot_max).max(fee_reserve_value(params));
     let spare = payment.funding.iter().map(|it| it.value).sum::<Amount>()
         - payment.outputs.iter().map(|it| it.value).sum();
@@ -232,9 +234,13 @@ fn keep_up(turn: &DecisionTurn, UnderWay { payment, climb, .. }: &mut UnderWay) 
         let fee_rate = LEISURELY.bid(going, 0).max(replacing(payment.fee_rate)).max(needed);
         let raised = Payment { fee_rate, ..payment.clone() };
         let bare = Payment { outputs: Vec::new(), ..raised.clone() };
-        let mut tried = [raised].into_iter().chain((going > turn.leisurely_rate()).then_some(bare));
-        if let Some(raised) = tried.find(|it| it.draft(own).is_ok_and(|it| it.fee() <= most)) {
+        let fee_of = |it: &Payment| it.draft(own).ok().map(|it| it.fee()).filter(|it| *it <= most);
+        let bare_fee = fee_of(&bare).filter(|_| pressing > turn.leisurely_rate());
+        let whole_max = bare_fee.map_or(most, |fee| climb_spend_max(params).max(fee * 2));
+        if fee_of(&raised).is_some_and(|fee| fee <= whole_max) {
             *payment = raised;
+        } else if bare_fee.is_some() {
+            *payment = bare;
         }
     }
     Ok(())

@@ -168,9 +168,9 @@ impl<'a> Funds<'a> {
 
     /// The float that may fund a Payout of `batch`, as four ever larger sets, safest first: coins
     /// locked to this batch already, then buried idle coins too, then all idle ones, then those
-    /// locked to races that were lost. An unburied coin may be another Payout's change, which
-    /// vanishes if that is replaced after a reorg. A reorg could also revive a lost race, whose
-    /// Payout would conflict with this one.
+    /// locked to races that were lost, or that wait for this batch. An unburied coin may be another
+    /// Payout's change, which vanishes if that is replaced after a reorg. A reorg could also revive
+    /// a lost race, whose Payout would conflict with this one.
     pub(super) fn for_payout(&self, batch: BatchId) -> [Vec<Coin>; 4] {
         let state = self.observation.state;
         let mut sets = [const { Vec::new() }; 4];
@@ -182,7 +182,8 @@ impl<'a> Funds<'a> {
                 Some(funding_lock)
                     if state.may_fund(self.operator, coin.outpoint, batch)
                         && (self.observation.view.spender(&funding_lock.baton).is_some()
-                            || unseen::is_spent(self.observation, &funding_lock.baton)) =>
+                            || unseen::is_spent(self.observation, &funding_lock.baton)
+                            || state.is_behind(funding_lock, batch)) =>
                 {
                     3
                 }

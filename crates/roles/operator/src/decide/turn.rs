@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 
 use bitcoin::{Amount, FeeRate, Transaction, Txid, absolute::LockTime};
-use params::{DUST_VALUE, KeelHeight, Market, fee_at};
+use params::{DUST_VALUE, KeelHeight, Market, fee_at, scale};
 use quay_state::bridge::{Approval, Batch, BridgeAction};
 use tx_graph::{Bump, Coin, Context, Draft};
 
@@ -16,6 +16,8 @@ use crate::Policy;
 
 /// The size of a CPFP child with one input and one output.
 const CHILD_VBYTES: u64 = 111;
+/// Fees that rise by 14% a block stay within this share of the rate that has lasted.
+const RISE_PERCENT_MAX: u64 = 200;
 
 /// A draft fails only on a value that is too small for its fee, or on a row that Quay shouldn't
 /// hold. Either way the duty is skipped, and the others go on.
@@ -113,6 +115,12 @@ impl<'a> DecisionTurn<'a> {
     /// lasted, however long the transaction has waited.
     pub(super) fn leisurely_rate(&self) -> FeeRate {
         self.patient_rate(0).max(self.lasting_rate)
+    }
+
+    /// The going rate, if it is near enough to the rate that has lasted to be no spike. Fees that
+    /// keep rising are always ahead of [`Self::leisurely_rate`].
+    pub(super) fn rising_rate(&self) -> Option<FeeRate> {
+        Some(self.going_rate()).filter(|it| *it <= scale(self.lasting_rate, RISE_PERCENT_MAX))
     }
 
     /// The prices for what has a deadline, and so can't wait out a spike.

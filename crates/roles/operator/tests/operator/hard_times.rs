@@ -2,7 +2,7 @@
 
 use bitcoin::Amount;
 use crew::Crew;
-use keelchain::Strangers;
+use keelchain::{Reorg, Strangers};
 use quay_state::bridge::WithdrawalId;
 use testkit::{
     Cast,
@@ -55,6 +55,44 @@ fn rising_fees_hold_no_coins_in_a_split_while_a_withdrawal_needs_them() {
         }
         assert_eq!(crew.paid(), coins(50), "with a restart: {restarts}");
     }
+}
+
+#[test]
+fn fees_that_keep_rising_hold_up_no_payment_to_itself() {
+    let mut crew = with_wallet(coins(10));
+    top_up(&mut crew, &[coins(2_000)]);
+    for block in 0..10 {
+        crowd(&mut crew, 30.0 * 1.1_f64.powi(block));
+        crew.run(1);
+    }
+    let wallet = crew.world.cast.context.wallet(OperatorId(0)).unwrap();
+    let mut held = crew.world.keelchain.chain().coins_of(wallet.script_pubkey());
+    assert!(held.all(|(_, output, _)| output.value < coins(2_000)), "its coin is still whole");
+}
+
+#[test]
+fn a_coin_that_is_locked_behind_a_batch_that_a_reorg_undid_pays_that_batch() {
+    let mut crew = lone(vec![coins(500); 8], 2, coins(200));
+    let (first, funding) = (crew.batch(coins(100)), crew.world.operator_coin(1));
+    crew.world.mine(1);
+    let undone = crew.world.payout(1, crew.world.batch_of(first), funding).unwrap();
+    crew.world.send(&undone);
+    crew.world.mine(1);
+    let second = crew.batch(coins(150));
+    crew.world.mine(1);
+    crew.is_sealing = false;
+    crew.work();
+    assert!(crew.world.state.attempts_at(crew.world.batch_of(second)).next().is_some());
+    let depth = crew.world.state.tip().since(payout_height(&crew, first)) + 1;
+    crew.world.reorg(Reorg { depth, drop: vec![undone.compute_txid()], ..Reorg::default() });
+    crew.is_sealing = true;
+    crew.run(2);
+    assert!(is_paid(&crew, first));
+    crew.assert_in_good_standing();
+}
+
+fn payout_height(crew: &Crew, id: WithdrawalId) -> params::KeelHeight {
+    crew.world.state.payout_of(id, crew.world.status(id)).unwrap().height
 }
 
 #[test]

@@ -14,14 +14,26 @@ const COINS_ASIDE_MAX: usize = 512;
 impl State {
     /// Whether an operator's coin may fund a Payout of `batch`.
     pub fn may_fund(&self, operator: OperatorId, coin: OutPoint, batch: BatchId) -> bool {
-        let funding_lock = self.funding_locks.get(&(operator, coin));
-        funding_lock.is_none_or(|it| it.batch == batch || self.is_race_over(it))
+        let allows = |it: &FundingLock| {
+            it.batch == batch || self.is_race_over(it) || self.is_behind(it, batch)
+        };
+        self.funding_locks.get(&(operator, coin)).is_none_or(allows)
             && !self.coins_aside_by(operator).contains(&coin)
     }
 
     /// Whether a funding lock's attempt can no longer be mined, unless there is a reorg.
     pub fn is_race_over(&self, funding_lock: &FundingLock) -> bool {
         self.spender(&funding_lock.baton).is_some()
+    }
+
+    /// Whether a funding lock's attempt waits for `batch`, which a reorg has left unpaid ahead of it
+    /// in its lane. Its coin may be the only one that can pay that batch. The two Payouts are never
+    /// in a mempool together, so neither can be used to evict the other.
+    pub fn is_behind(&self, funding_lock: &FundingLock, batch: BatchId) -> bool {
+        let both = self.batches.get(&batch).zip(self.batches.get(&funding_lock.batch));
+        batch < funding_lock.batch
+            && both
+                .is_some_and(|(ahead, locked)| ahead.lane == locked.lane && ahead.mined.is_none())
     }
 
     /// The UTXOs that an operator has set aside, and may have signed payments of its own with.
