@@ -115,7 +115,7 @@ async fn keep_filling(
     loop {
         // The newest leaves get their turn to be written first.
         let whole = replica.head().state().archive().clone();
-        tick(SEARCH_GAP).await;
+        tokio::time::sleep(SEARCH_GAP).await;
         let Ok(gaps) = store.gaps(whole.leaves).await else { continue };
         let bounds = gaps.iter().map(|gap| json!({ "first": gap.start, "last": gap.end - 1 }));
         monitor.show("archive_gaps", Value::from_iter(bounds));

@@ -8,7 +8,7 @@ use keel_client::{Client, RpcBlockId};
 use params::KeelHeight;
 use tokio::time::Instant;
 
-use crate::{Alarm, Monitor, OUTAGE_MAX};
+use crate::{Alarm, Monitor, OUTAGE_MAX, watchdog::pause};
 
 /// A block or two of difference may be only news on its way.
 pub const KEELCHAIN_LAG_BLOCKS_MAX: u32 = 2;
@@ -61,7 +61,7 @@ impl Monitor {
             let is_lost = silent_since.is_some_and(|since| since.elapsed() >= OUTAGE_MAX);
             let reason = outcome.err().filter(|_| is_lost).map(|error| error.to_string());
             self.set(Alarm::KeelchainLost, CHECK, reason);
-            tasks::tick(CHECK_GAP).await;
+            pause(CHECK_GAP, silent_since.or(lag.0[0]).is_some()).await;
         }
     }
 

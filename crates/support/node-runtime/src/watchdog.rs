@@ -61,7 +61,31 @@ impl Watchdog {
     ) {
         loop {
             self.note(&check().await);
-            tasks::tick(CHECK_GAP.max(self.patience / 10)).await;
+            pause(CHECK_GAP.max(self.patience / 10), self.failing_since.is_some()).await;
         }
+    }
+}
+
+/// The time between two checks. While trouble `is_timed`, each pause is whole: a check that came a moment
+/// short of its patience would put the alarm off until the next.
+pub(crate) fn pause(gap: Duration, is_timed: bool) -> tokio::time::Sleep {
+    if is_timed { tokio::time::sleep(gap) } else { tasks::tick(gap) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_alarm_is_raised_once_its_patience_is_over_though_the_first_check_was_slow() {
+        let (monitor, slowness) = (Monitor::new("test"), Duration::from_millis(100));
+        drop(tasks::tick(CHECK_GAP));
+        let mut next_slowness = slowness;
+        let checking = monitor.watchdog(Alarm::QuayStalled, OUTAGE_MAX).keep_checking(|| {
+            let takes = tokio::time::sleep(std::mem::take(&mut next_slowness));
+            futures::FutureExt::map(takes, |()| Err::<(), _>("it fails"))
+        });
+        let _runs_for_ever = tokio::time::timeout(OUTAGE_MAX + 2 * slowness, checking).await;
+        assert!(monitor.is_raised(Alarm::QuayStalled));
     }
 }

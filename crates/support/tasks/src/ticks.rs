@@ -8,14 +8,14 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 const BEAT: Duration = Duration::from_secs(1);
 
-static ORIGIN: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 /// The pause of a loop that should run every `gap`. It ends at the last beat within `gap`, so it is
 /// never longer, and all such loops share their wake-ups. A `gap` under a second should divide one.
 pub fn tick(gap: Duration) -> Sleep {
     let origin = *ORIGIN;
     let latest = Instant::now() + gap;
-    let since_origin = latest.into_std().saturating_duration_since(origin);
+    let since_origin = latest.saturating_duration_since(origin);
     let past_beat_ns = since_origin.as_nanos().checked_rem(gap.min(BEAT).as_nanos());
     sleep_until(latest - Duration::from_nanos(past_beat_ns.unwrap_or(0) as u64))
 }

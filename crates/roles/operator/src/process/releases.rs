@@ -22,7 +22,7 @@ pub(super) async fn run(
         let buried = replica.head().state().keelchain().buried;
         monitor
             .note_round("sending its saved Releases", resend(&standing, &keelchain, buried).await);
-        tasks::tick(PAUSE).await;
+        tokio::time::sleep(PAUSE).await;
     }
 }
 
