@@ -953,7 +953,7 @@ An independent review read every other change to an existing test, scenario, che
 | `pins.txt` | It gains locks, `holders_needed`, `largest` and a table of shares. A replica's own reader of outcomes changes. | As strict. No released variant moved |
 | `a_leader_beats_until_…`, `simulated::frontier`, `long_runs`, and the crew's vetoer | They follow a new field or constructor. | The same |
 | The users of every scenario | Arrivals that are already due are started 256 at a time by a task of their own, so a heavy load comes on time. The arrivals are the same, and waits still count from when each was due. `harness_late_ms` now includes their lateness. | An independent review: as strict, and heavier when the harness is behind. Each arrival keeps its draw and its coin |
-| `one_whose_last_messages_reach_only_some_…` | It is new, and its first draft allowed 1.5 s. [That was missed](bugs/N800-a-backlog-too-large-for-any-turn.md#where-it-stands), and it allows 2. | An independent review: **looser** than its draft, since the limit was raised after it failed. No older test gave way, and N800 records the miss |
+| `one_whose_last_messages_reach_only_some_…` | It is new, and its first draft allowed 1.5 s. [That was missed](bugs/N800-a-backlog-too-large-for-any-turn.md#a-voter-that-asks-the-dead), and it allows 2. | An independent review: **looser** than its draft, since the limit was raised after it failed. No older test gave way, and N800 records the miss |
 | `what_is_left_after_a_full_lot_waits_…` | `on_a_busy_bridge_less_than_a_full_lot_waits_…` replaces it, with more batches. | As exact, for the new rule |
 | `small_lots_are_claimed_once_the_trickle_ends` | Its withdrawals are four times as large, so that it fails without saving up. | Stricter |
 | `a_bare_quorum_that_waits_for_one_slow_voter_…` | It was new, and is dropped because the old rule passed it too. | **Looser** by that case. The one that stays also has a slowest voter |
@@ -969,6 +969,8 @@ An independent review read every other change to an existing test, scenario, che
 | `a_halt_of_quay_that_outlasts_both_timeouts_…`, `a_payee_keeps_its_lock_through_a_halt_…` | Turns take 2 s, so a lock's grace is 40 to 48 s, not 10 to 12. Production's is 10 minutes. The second's halt takes 68 s, not 30, so that it still outlasts the grace. | Not yet |
 | The browser's two tests of a fast deposit, and its test of the consoles | One block is mined, and no more until the advance has shown. They no longer bound how soon it comes. | Not yet |
 | `the_tour_crosses_both_ways_…` | Its blocks take 3 s, not 0.5 s, since the lender has only the six until the mint. | Not yet |
+| `a_node_that_is_only_slow_to_reject_…` | It is new, and its first draft failed on a starved machine. That gave the prompt nodes 50 ms to answer, so its premise of one slow node didn't hold. They now have 10 s. | Not yet |
+| `scripts/follow-guide` | A guide's `ferryd doctor` and `ferry status` are repeated for two minutes until they pass. They had one try. | Not yet |
 | The Python fuzzer | Each node is asked about crossings that were made just before its own run. Seed and examples are the same. | Not yet |
 | `bridge_api::indexers`, `consensus::tcp` | They listen on a loopback address of their own. The first's edits of SQLite wait 120 s for the relay's lock, not 5. | Not yet |
 | The client of `bridge_api::archive`, `light` and `operators` | It gives up after 5 s, not 1. No test times it. | Not yet |
@@ -983,3 +985,4 @@ A second equal payment now [needs `--again`](repeated-commands.md). No assertion
 | `of_a_rejected_payment_and_the_next_only_one_lands` | Its second payment is of 0.4 coin, not 0.5, since `--again` would pass over the refusal that it checks. | Not yet |
 | `a_genesis_wallet_or_network_file_of_another_version_…` | The newer wallet file is of version 3. | Not yet |
 | `a_strangers_locks_stall_no_restored_wallet_and_fill_no_maker` | It asks for its quote, which takes two coins, once those are [buried](bugs/NL2-a-funding-that-cant-be-cancelled.md). The maker has taken no round meanwhile, so it still has all 257 swaps. | Not yet |
+| `one_whose_last_messages_reach_only_some_…` | Its limit is back from 2 s to 1.5, now that [the cause is cured](bugs/N800-a-backlog-too-large-for-any-turn.md#a-voter-that-asks-the-dead), and its name says so. Its clock is seeded, and the worst of 13 seeds is 1.29 s. | Not yet |
