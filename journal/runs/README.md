@@ -13,6 +13,7 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [An independent test of rules 5](independent-test-rules-5.md) | Commitments and fee caps on real processes, and what it found |
 | [An independent test of the redesigns](independent-test-redesigns.md) | Light operators, deposit keys, prompt Takes, retiring and resting on real processes. It found MX1 and MX2 |
 | [The upgrade to rules 5](upgrade-to-rules-5.md) | Four upgrades from 0.3.0 under load, the scripts of earlier losses, and five scenarios. It found MU1 to MU4 |
+| [The losses that are left](losses-at-the-end.md) | The scripts of earlier losses again, why two can't be set up, and which open losses have a cure |
 | [The growth test](growth.md) | How far each flood grows a sequencer, 20 times in a row |
 | [Quay alone](quay-alone.md) | Transfers with no bridge, up to 30,000 a second |
 | [The fault scenarios](fault-scenarios.md) | Each on five seeds, and at the full peak |
