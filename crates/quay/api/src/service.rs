@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use node_runtime::{Caller, Counter, Gauge, Job, Monitor, Share};
-use quay_client::wire::{Code, MAX_READ_BYTES};
+use parking_lot::Mutex;
+use quay_client::wire::{self, Code, MAX_READ_BYTES};
 use quay_proof::{ProvenOutcomes, ProvenRead};
 use quay_state::{Blob, QuayHeight, RequestId};
 use replica::{Form, Head, HistoryError, Replica};
@@ -25,9 +27,21 @@ const MAX_QUICK_KEYS: usize = 16;
 const MAX_QUICK_OUTCOMES: usize = 128;
 /// Blocks are read and sent in portions of about this size.
 const PORTION_BYTES: usize = 256 << 10;
+/// A portion of up to this size is kept for the next follower that asks for it.
+const SHARED_BYTES_MAX: usize = 2 << 20;
+/// A light block is a few long runs of bytes, so it is encoded this many times as fast as a whole one at least.
+const LIGHT_SPEED: usize = 8;
 /// The memory that each byte of blocks takes while it is read: the disk's page, the row, and the
 /// answer.
 const READING_BYTES_A_BYTE: usize = 3;
+
+/// The frames of the blocks above `after`, as far as `reached`.
+#[derive(Clone)]
+struct Portion {
+    after: QuayHeight,
+    reached: QuayHeight,
+    frames: Bytes,
+}
 
 pub(crate) struct Service {
     pub(crate) replica: Replica,
@@ -41,6 +55,8 @@ pub(crate) struct Service {
     /// An operator's archive. A node has this or an `index`, or neither.
     pub(crate) leaf_store: Option<indexer::LeafStore>,
     rows_read: Counter,
+    /// For each [`Form`], the frames that the followers who keep up were last sent.
+    newest_portions: [Mutex<Option<Portion>>; 2],
     slow_jobs: Arc<Semaphore>,
     /// Reads of blocks have their own queue. A signer that got its blocks only after users' proofs
     /// would fall behind, and be left out of plans.
@@ -68,6 +84,7 @@ impl Service {
             index,
             leaf_store,
             rows_read: metrics.counter("api_rows_read", "Rows read with a proof"),
+            newest_portions: Default::default(),
             slow_jobs: Arc::new(Semaphore::new(MAX_SLOW_JOBS)),
             block_jobs: Arc::new(Semaphore::new(MAX_SLOW_JOBS)),
             loading_jobs: Arc::new(Semaphore::new(1)),
@@ -163,8 +180,9 @@ impl Service {
             (portion.map(|(runs, reached)| (shape(runs), reached)), share)
         };
         // The newest block is in memory, and a small one is encoded sooner than another thread wakes.
-        let is_quick = size_bytes < PORTION_BYTES
-            && after.0.saturating_add(1) >= self.replica.head().height().0;
+        let quick_bytes = PORTION_BYTES * if form == Form::Light { LIGHT_SPEED } else { 1 };
+        let is_quick =
+            size_bytes < quick_bytes && after.0.saturating_add(1) >= self.replica.head().height().0;
         let portion = match is_quick {
             true => read(&self.replica).0,
             false => self.in_turn(&self.block_jobs, place, read).await?.0,
@@ -176,6 +194,30 @@ impl Service {
             Ok((_, reached)) if is_light && reached == after => Err(light::refusal()),
             portion => Ok(portion?),
         }
+    }
+
+    /// [`Service::runs`] as frames. Each new block is framed once for all the followers that wait for it.
+    pub(crate) async fn framed_runs(
+        &self,
+        (after, form): (QuayHeight, Form),
+        caller: Option<&Caller>,
+    ) -> Result<(Bytes, QuayHeight), ApiError> {
+        let newest = &self.newest_portions[form as usize];
+        let shared = newest.lock().clone().filter(|it| it.after == after);
+        if let Some(Portion { frames, reached, .. }) = shared
+            && reached == self.replica.head().height()
+        {
+            return Ok((frames, reached));
+        }
+        let (frames, reached) = self.runs((after, form), caller, wire::frames_of_encoded).await?;
+        if reached.0.checked_sub(after.0) == Some(1) && frames.len() <= SHARED_BYTES_MAX {
+            let portion = Portion { after, reached, frames: frames.clone() };
+            let mut newest = newest.lock();
+            if newest.as_ref().is_none_or(|it| it.after < after) {
+                *newest = Some(portion);
+            }
+        }
+        Ok((frames, reached))
     }
 
     pub(crate) async fn slowly<T: Send + 'static>(
