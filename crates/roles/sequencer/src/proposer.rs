@@ -125,7 +125,7 @@ impl<E: Clock + Spawner> Proposer<E> {
         if let Some(block) = unsent.filter(|block| block.id.parent == parent.digest().0) {
             return Some(block);
         }
-        self.gather(&parent, opening.until).await;
+        let mut found = self.gather(&parent, opening.until).await;
         if (BUSY_REQUESTS..CROWDED_REQUESTS).contains(&parent.requests()) {
             self.streaming.check_received(&self.context).await;
         }
@@ -134,7 +134,7 @@ impl<E: Clock + Spawner> Proposer<E> {
         let (facts, requests, reach) = loop {
             arrivals.mark_unchanged();
             sightings.mark_unchanged();
-            let facts = self.fact_source.facts(parent.state());
+            let facts = found.take().or_else(|| self.fact_source.facts(parent.state()));
             let (now, is_far) = (self.context.current(), self.chain.status().borrow().is_far);
             let mut reach = self.streaming.streams().reach(&intake.pool(), is_far, now);
             self.own_proposals.exclude(parent.digest(), intake.height(), &mut reach);
@@ -212,21 +212,26 @@ impl<E: Clock + Spawner> Proposer<E> {
     }
 
     /// Waits after a busy block so that requests can gather. It stops at `latest`, or at new facts
-    /// from Keelchain, since a Sweep plan's time to be signed begins with those.
-    async fn gather(&self, parent: &Executed, latest: SystemTime) {
-        let Some(gap) = gathering::block_gap(parent.requests()) else { return };
+    /// from Keelchain, since a Sweep plan's time to be signed begins with those. It returns them,
+    /// as they take milliseconds to work out.
+    async fn gather(&self, parent: &Executed, latest: SystemTime) -> Option<Blob> {
+        let gap = gathering::block_gap(parent.requests())?;
         let gap = self.chain.status().borrow().gathering(gap);
         let age_ms = self.block_time.now_ms().saturating_sub(parent.header().time_ms);
         let left = gap.saturating_sub(Duration::from_millis(age_ms));
         let (parent, until) = (parent.state(), latest.min(self.context.current() + left));
         let mut sightings = self.fact_source.changes();
-        while self.context.current() < until && self.fact_source.facts(parent).is_none() {
+        while self.context.current() < until {
+            if let Some(facts) = self.fact_source.facts(parent) {
+                return Some(facts);
+            }
             tokio::select! {
                 biased;
                 () = self.context.sleep_until(until) => {}
                 Ok(()) = sightings.changed() => {}
             }
         }
+        None
     }
 
     /// Checks a proposed block, and says why if it is invalid. Returns `None` if this node can't

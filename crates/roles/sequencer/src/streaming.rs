@@ -20,7 +20,7 @@ use crate::{FactSource, Intake, offload};
 /// Peers' batches wait at most this long to share their signature checks.
 const GATHERING: Duration = Duration::from_millis(50);
 /// While Quay is busy and its sequencers are close together, blocks gather for longer, and the CPU that
-/// small checks take matters more. A voter then checks about once for each block.
+/// small checks take matters more. A voter then checks about once for each block, unless many requests wait.
 const BUSY_CHECK_GAP: Duration = Duration::from_millis(400);
 /// The leader checks sooner, since it can take only what it has checked.
 const LEADER_CHECK_GAP: Duration = Duration::from_millis(25);

@@ -179,9 +179,10 @@ impl Streams {
         self.peers.values().any(|peer| !peer.inflow.is_empty())
     }
 
-    /// Whether a peer may be waiting to hear that those messages have been checked.
+    /// Whether they should be checked now. A peer may be waiting to hear that they have been. And some 500
+    /// signatures cost little more than in any larger batch, while a block that waited for more would be late.
     pub fn are_deliveries_pressing(&self) -> bool {
-        self.peers.values().any(|peer| peer.inflow.queued_bytes >= PRESSING_BYTES)
+        self.peers.values().map(|peer| peer.inflow.queued_bytes).sum::<u64>() >= PRESSING_BYTES
     }
 
     /// The next stretch of each stream. Pool them, and [say so](Streams::note_pooled) before asking again.

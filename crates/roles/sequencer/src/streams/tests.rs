@@ -329,3 +329,20 @@ fn no_message_makes_a_node_panic() {
     network.pass(Duration::from_secs(2));
     assert_eq!(network.copy(1, 0), network.copy(0, 0));
 }
+
+/// Each peer's part of five times the peak is small, and a leader takes only what it has checked.
+#[test]
+fn many_requests_call_for_a_check_though_no_one_peer_has_sent_many() {
+    let mut network = Network::new(12, 1);
+    network.pass(Duration::from_secs(2));
+    let (now, mut are_pressing) = (network.now, Vec::new());
+    for door in 1..12 {
+        network.offer(door, 100);
+        let Node { pool, streams } = &mut network.nodes[door];
+        let (_, message) = streams.round(pool, now).swap_remove(0);
+        let voter = &mut network.nodes[0].streams;
+        voter.hear(Seat(door as u16), &message, now);
+        are_pressing.push(voter.are_deliveries_pressing());
+    }
+    assert_eq!([are_pressing[2], are_pressing[10]], [false, true], "at 300 and 1,100 requests");
+}
