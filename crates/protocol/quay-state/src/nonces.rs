@@ -51,11 +51,20 @@ pub(crate) struct Run {
     pub expiry: Expiry,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Eq)]
 struct Record {
     known_from: Expiry,
     /// Ascending, with a gap between neighbours.
     runs: Vec<Run>,
+    /// No run expires before this. It is not stored, and only spares a search: each request that an
+    /// overload turns away leaves a gap, so a busy account soon has thousands of runs, and none expired.
+    expiry_floor: Expiry,
+}
+
+impl PartialEq for Record {
+    fn eq(&self, other: &Self) -> bool {
+        (self.known_from, &self.runs) == (other.known_from, &other.runs)
+    }
 }
 
 /// The nonces of the requests that an account has executed.
@@ -89,7 +98,7 @@ impl Default for Packed {
 }
 
 impl Packed {
-    fn inline(Record { known_from, runs }: &Record) -> Option<Self> {
+    fn inline(Record { known_from, runs, .. }: &Record) -> Option<Self> {
         let known_from =
             Some(Day::of(known_from.time_ms())).filter(|it| it.start() == *known_from)?;
         match **runs {
@@ -113,7 +122,7 @@ impl From<Record> for Nonces {
 impl Nonces {
     /// Those of a new account, which may once have executed requests that expired before `known_from`.
     pub(crate) fn none_from(known_from: Expiry) -> Self {
-        Record { known_from, runs: Vec::new() }.into()
+        Record::new(known_from, Vec::new()).into()
     }
 
     fn read<T>(&self, read: impl FnOnce(&[Run]) -> T) -> T {
@@ -168,7 +177,7 @@ impl Nonces {
     /// Only the run of [`Nonce::UNKEYED_PAYOUTS`] that is kept for good, if there is one.
     pub(crate) fn of_unkeyed_payouts(&self) -> Option<Self> {
         let run = self.read(last_unkeyed_run)?;
-        Some(Record { runs: vec![run], ..Record::default() }.into())
+        Some(Record::new(Expiry::default(), vec![run]).into())
     }
 
     /// How many spent nonces it remembers.
@@ -183,9 +192,18 @@ impl Nonces {
 
     /// How many of its runs can't make room at `time_ms`: the unexpired, and the one kept for good.
     pub(crate) fn live_run_count(&self, time_ms: u64) -> usize {
+        self.run_count() - self.spare_run_count(time_ms, usize::MAX)
+    }
+
+    /// How many of its runs can make room at `time_ms`, counting no further than `most`.
+    fn spare_run_count(&self, time_ms: u64, most: usize) -> usize {
+        if matches!(&self.0, Packed::Many(record) if !record.expiry_floor.has_passed(time_ms)) {
+            return 0;
+        }
         self.read(|runs| {
             let kept = last_unkeyed_run(runs);
-            runs.iter().filter(|run| !run.expiry.has_passed(time_ms) || Some(**run) == kept).count()
+            let is_spare = |run: &&Run| run.expiry.has_passed(time_ms) && Some(**run) != kept;
+            runs.iter().filter(is_spare).take(most).count()
         })
     }
 
@@ -193,9 +211,10 @@ impl Nonces {
     pub(crate) fn has_room_for(&self, nonce: Nonce, time_ms: u64, runs_max: usize) -> bool {
         let is_live = |run: &Run| !run.expiry.has_passed(time_ms);
         self.read(|runs| {
-            runs.len() < runs_max
+            let needed = (runs.len() + 1).saturating_sub(runs_max);
+            needed == 0
                 || <[_; 2]>::from(neighbours(runs, nonce)).iter().flatten().any(is_live)
-                || self.live_run_count(time_ms) < runs_max
+                || self.spare_run_count(time_ms, needed) == needed
         })
     }
 
@@ -209,8 +228,7 @@ impl Nonces {
                 self.0 = inline;
             }
         } else {
-            let mut record =
-                Record { known_from: self.known_from(), runs: self.read(<[Run]>::to_vec) };
+            let mut record = Record::new(self.known_from(), self.read(<[Run]>::to_vec));
             record.add(run, time_ms);
             *self = record.into();
         }
@@ -223,11 +241,12 @@ impl Nonces {
         if record.runs.len() < MAX_NONCE_RUNS || neighbours(&record.runs, nonce) != (None, None) {
             return None;
         }
-        let Record { known_from, runs } = Arc::make_mut(record);
+        let Record { known_from, runs, expiry_floor } = Arc::make_mut(record);
         let kept = last_unkeyed_run(runs);
         let others = (0..runs.len()).filter(|at| Some(runs[*at]) != kept);
         let run = runs.remove(others.min_by_key(|at| runs[*at].expiry)?);
         *known_from = run.known_after().max(*known_from);
+        *expiry_floor = earliest_expiry(runs);
         Some(run)
     }
 }
@@ -240,6 +259,10 @@ impl Run {
 }
 
 impl Record {
+    fn new(known_from: Expiry, runs: Vec<Run>) -> Self {
+        Self { known_from, expiry_floor: earliest_expiry(&runs), runs }
+    }
+
     fn add(&mut self, mut run: Run, time_ms: u64) {
         let nonce = Nonce(run.first);
         let (below, above) = neighbours(&self.runs, nonce);
@@ -254,19 +277,25 @@ impl Record {
         let at = position(&self.runs, nonce);
         let joined = at - usize::from(below.is_some())..at + usize::from(above.is_some());
         self.runs.splice(joined, [run]);
+        self.expiry_floor = self.expiry_floor.min(run.expiry);
     }
 
     /// Forgets runs before a new one is added. They stay for [`crate::MAX_LIFETIME`] after their expiry, so
     /// that no rival lands, and a sender who was away still gets its proof.
     fn make_room(&mut self, time_ms: u64) {
-        if self.runs.len() >= NONCE_RUNS_KEPT {
+        if self.runs.len() >= NONCE_RUNS_KEPT && self.expiry_floor.has_no_rival_at(time_ms) {
             let kept = last_unkeyed_run(&self.runs);
             let may_go = |run: &mut Run| run.expiry.has_no_rival_at(time_ms) && Some(*run) != kept;
             for run in self.runs.extract_if(.., may_go) {
                 self.known_from = self.known_from.max(run.known_after());
             }
+            self.expiry_floor = earliest_expiry(&self.runs);
         }
     }
+}
+
+fn earliest_expiry(runs: &[Run]) -> Expiry {
+    runs.iter().map(|run| run.expiry).min().unwrap_or_default()
 }
 
 fn last_unkeyed_run(runs: &[Run]) -> Option<Run> {
@@ -325,7 +354,43 @@ impl<'de> Deserialize<'de> for Nonces {
             Some(Run { first, last, expiry })
         });
         let runs = runs.collect::<Option<Vec<_>>>();
-        runs.map(|runs| Record { known_from, runs }.into())
+        runs.map(|runs| Record::new(known_from, runs).into())
             .ok_or_else(|| D::Error::custom("a nonce overflows"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// The control's floor has always passed, so it searches every time.
+        #[test]
+        fn the_floor_of_expiries_changes_no_answer(
+            spends in prop::collection::vec((0..300u64, 1..100u32, 0..40u64), 0..200),
+        ) {
+            let step_s = crate::MAX_LIFETIME.as_secs() / 100;
+            let [mut nonces, mut control] = [(); 2].map(|()| Nonces::default());
+            let mut time_s = 0;
+            for (nonce, lifetime_steps, passed_steps) in spends {
+                time_s += passed_steps.saturating_sub(30) * step_s;
+                if let Packed::Many(record) = &mut control.0 {
+                    Arc::make_mut(record).expiry_floor = Expiry(0);
+                }
+                let time_ms = time_s * 1_000;
+                prop_assert_eq!(nonces.live_run_count(time_ms), control.live_run_count(time_ms));
+                // No run touches this nonce.
+                let has_room = nonces.has_room_for(Nonce(1_000), time_ms, 8);
+                prop_assert_eq!(has_room, control.live_run_count(time_ms) < 8);
+                if !nonces.is_spent(Nonce(nonce)) {
+                    let expiry = Expiry(time_s as u32 + lifetime_steps * step_s as u32);
+                    nonces.spend(Nonce(nonce), expiry, time_ms);
+                    control.spend(Nonce(nonce), expiry, time_ms);
+                }
+                prop_assert_eq!(&nonces, &control);
+            }
+        }
     }
 }
