@@ -225,6 +225,22 @@ The 30 surviving operators again [fetched the whole state](../bugs/MR1-every-ope
 
 The question: is it the operators' fetching of the state that costs withdrawals their block, and does `as-deployed` pass [without it](../bugs/MR1-every-operator-becomes-full.md#fix)? It takes the same nine machines, which play the old and the new build in turn.
 
+**All three runs passed.** The old build is `75e31bc7`, and the new one differs only in the rota. The first region's hosts were cut off and lost power at block 31.5, for 24 s, and the layout was the first one above.
+All had BBR, and the third also the shipped setting for idle connections. The machines lost 6 to 58% of the time that they wanted to their hosts.
+
+| | new, seed 9106 | old, seed 9106 | new, seed 9107 | limit |
+| --- | ---: | ---: | ---: | ---: |
+| Fetches of the whole state | 2 | 37 | 2 | |
+| Operators' CPU, s | 907 | 2,860 | 859 | |
+| Most busy cores of a host that stayed up | 6.6 | 7.4 | 6.3 | |
+| Longest stall, s | 1.4 | 1.2 | 1.1 | |
+| Requests refused | 0 | 0 | 0 | 0 |
+| A deposit's wait, p99, in blocks | 9 | 9 | 8 | 10 |
+| A withdrawal's p99, and its mean | 2, 1.57 | 3, 1.81 | 2, 1.51 | 4 |
+| Confirmation's median and p99, s | 0.54, 1.4 | 0.60, 2.0 | 0.51, 1.3 | |
+
+So the fetching cost withdrawals a block here. The old build passed too, which it had not on other machines, so part of the earlier misses may have been those machines', or mended since. No disk filled.
+
 ## A sequencer on each of twelve machines
 
 **The question that one machine can't answer:** how many transfers a second does Quay confirm when each sequencer has 8 cores? Twelve sequencers at 140,000 a second would need over 60 cores.
@@ -267,3 +283,17 @@ Two runs at `f0d63063`, with 2 cores for each sequencer and the same seeds and f
 ### Twice the capacity that the same machines showed
 
 The question: on machines whose capacity is measured first, does Quay keep 90% of it at twice that load, through faults, and answer every request within 10 s? It takes the same fourteen machines.
+A second followed from the answer: why does a transfer cost a sequencer more CPU in an overload? For that, three sequencers were profiled at both loads.
+
+The build is `75e31bc7` with the new rota, each sequencer has 2 cores, and each run has 25 blocks. What was confirmed is what was offered and not refused. No promise broke, and the users were on time to within 0.4 s where that was read.
+
+| machines | offered a second | faults | confirmed a second | of the capacity | slowest verdict, s | longest stall, s |
+| --- | ---: | --- | ---: | ---: | ---: | ---: |
+| First | 46,200 | | 46,200, with none refused | | 1.5 | 0.6 |
+| First | 56,000 | | 43,400 | 94% | 3.5 | 0.5 |
+| First | 92,400 | | 39,700 | **86%** | 7.1 | 0.8 |
+| First | 92,400 | The leader is killed three times | 39,000 | **84%** | 4.7 | 0.9 |
+| Second | 46,200 | | 45,600 | | 2.4 | 0.9 |
+| Second | 92,400 | | 41,700 | 92% | 4.5 | 0.8 |
+
+**Every request had its verdict within 10 s, but Quay kept only 84 to 92% of its work.** The faults cost little. We had guessed at the cost of refusing, and at the governor, whose first budget is a fifth of what it settles on. The profile showed [gaps among nonces](../bugs/NR1-refusals-slow-a-busy-account.md) instead.
