@@ -971,6 +971,7 @@ An independent review read every other change to an existing test, scenario, che
 | `the_tour_crosses_both_ways_…` | Its blocks take 3 s, not 0.5 s, since the lender has only the six until the mint. | Not yet |
 | `a_node_that_is_only_slow_to_reject_…` | It is new, and its first draft failed on a starved machine. That gave the prompt nodes 50 ms to answer, so its premise of one slow node didn't hold. They now have 10 s. | Not yet |
 | `scripts/follow-guide` | A guide's `ferryd doctor` and `ferry status` are repeated for two minutes until they pass. They had one try. | Not yet |
+| The harness's `wait_ready` | A call to `/health` has as long as the wait has lasted, where it had 2 s. The wait's own limit is the same. | Not yet |
 | The Python fuzzer | Each node is asked about crossings that were made just before its own run. Seed and examples are the same. | Not yet |
 | `bridge_api::indexers`, `consensus::tcp` | They listen on a loopback address of their own. The first's edits of SQLite wait 120 s for the relay's lock, not 5. | Not yet |
 | The client of `bridge_api::archive`, `light` and `operators` | It gives up after 5 s, not 1. No test times it. | Not yet |

@@ -17,7 +17,7 @@ The first node's own rejection was never read. So on a starved machine any rejec
 
 ## Fix
 
-During those 3 s the client goes on reading from the nodes that have said nothing. It sends nothing more, and nodes that have acknowledged are dropped as before, so an overload keeps no more streams open.
+During those 3 s the client goes on reading from the nodes that have said nothing. It sends nothing more, and nodes that have acknowledged are dropped as before, so an overload keeps no more streams open. The test fails without that.
 
 A client still hangs up on its oldest call when more nodes are slow than can cheat, and `Held` is then its true answer. The fix's own test first gave each node 50 ms, and failed in that way on a starved machine.
 

@@ -21,4 +21,4 @@ No run raised a false alarm or failed its audit. The test is unchanged.
 
 ## Where it stands
 
-Its cause is not known, so no fix has been tried.
+The harness now gives a call to `/health` longer as its wait for a node goes on, within the same 120 s. That would end those three failures, if the node was only slow. The cause of the earlier ones is not known.

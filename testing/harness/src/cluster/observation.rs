@@ -8,7 +8,7 @@ use node_runtime::Health;
 use serde::de::DeserializeOwned;
 
 use super::hosts::{MachineUse, Vitals};
-use super::{Cluster, DATA_FOLDER, NodeId, Usage, disk};
+use super::{Cluster, DATA_FOLDER, HEALTH_TIMEOUT, NodeId, Usage, disk};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -84,10 +84,14 @@ impl Cluster {
 
     /// Waits until each of the nodes has been ready. Fails at once if one of them crashes.
     pub async fn wait_ready(&self, ids: &[NodeId], within: Duration) -> anyhow::Result<()> {
-        let deadline = Instant::now() + within;
+        let (began, deadline) = (Instant::now(), Instant::now() + within);
         for &id in ids {
             loop {
-                let health = self.health(id).await;
+                // A call has longer as the wait goes on, or a node that is always slow would never count.
+                let left = deadline.saturating_duration_since(Instant::now());
+                let patience = began.elapsed().min(left).max(HEALTH_TIMEOUT);
+                let call = self.http.get(self.url(id) + "/health").timeout(patience);
+                let health = async { call.send().await?.json::<Health>().await }.await;
                 if health.as_ref().is_ok_and(|health| health.ready) {
                     break;
                 }
