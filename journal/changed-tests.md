@@ -981,7 +981,7 @@ A second equal payment now [needs `--again`](repeated-commands.md). No assertion
 
 | test | change | review |
 | --- | --- | --- |
-| Those in `wallet::` (`copies`, `dropped`, `fresh_addresses`, `mistakes`, `paying_once` and `old_crossings_come_from_an_indexer_…`), `operating::books`, `operating::own_coins` and `ceremony::parties_who_share_no_secret_…` that mean an equal payment, and the guide to running a node | Such a command has `--again`. Where it must finish an interrupted one, that has `--again` too. | Not yet |
+| Those in `wallet::` (`copies`, `dropped`, `fresh_addresses`, `mistakes`, `paying_once` and `old_crossings_come_from_an_indexer_…`), `operating::books`, `operating::own_coins` and `ceremony::parties_who_share_no_secret_…` that mean an equal payment, the Python fuzzer's set-up, and the guide to running a node | Such a command has `--again`. Where it must finish an interrupted one, that has `--again` too. | Not yet |
 | `of_a_rejected_payment_and_the_next_only_one_lands` | Its second payment is of 0.4 coin, not 0.5, since `--again` would pass over the refusal that it checks. | Not yet |
 | `a_genesis_wallet_or_network_file_of_another_version_…` | The newer wallet file is of version 3. | Not yet |
 | `a_strangers_locks_stall_no_restored_wallet_and_fill_no_maker` | It asks for its quote, which takes two coins, once those are [buried](bugs/NL2-a-funding-that-cant-be-cancelled.md). The maker has taken no round meanwhile, so it still has all 257 swaps. | Not yet |

@@ -35,10 +35,10 @@ def known():
 
     Each node gets new ones, since a sequencer may archive them while the relay is being fuzzed.
     """
-    wallet("deposit", "2")
-    wallet("withdraw", "1")
+    wallet("deposit", "2", "--again")
+    wallet("withdraw", "1", "--again")
     account = wallet("balance")["account"]
-    transfer = wallet("send", "0.1", SHOP)["request"]
+    transfer = wallet("send", "0.1", SHOP, "--again")["request"]
     refund_key = ec.PrivateKey(os.urandom(32)).xonly()
 
     def newest(kind):
