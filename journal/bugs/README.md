@@ -13,7 +13,7 @@ component | open | in all
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
 [Operator](#operator) | 24 | 157
 [Replica](#replica) | 0 | 1
-[Rules](#rules) | 7 | 91
+[Rules](#rules) | 7 | 92
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
 [Signing](#signing) | 4 | 15
 [Storage and syncing](#storage-and-syncing) | 3 | 44
@@ -508,6 +508,7 @@ component | open | in all
 - [N881](N881-every-escape-vetoed.md): In one simulated history, a lot ends with no Escape left
 - [N882](N882-a-migration-that-never-ends.md): In one simulated history, operators pay for migrations without end
 - [ND1](ND1-a-coin-locked-behind-its-own-lane.md): After a reorg, a coin that is locked to a later batch can't pay the batch ahead of it
+- [NR1](NR1-refusals-slow-a-busy-account.md): In an overload, each request of a busy account searches thousands of nonce runs
 - [OT14](OT14-deep-reorg-across-the-upgrade.md): A deep reorg across the upgrade from rules 2 stopped the bridge for good
 - [PC1](PC1-withdrawals-taken-while-blind.md): Quay confirms withdrawals while it can't follow Keelchain
 - [QC1](QC1-replacement-lands-too.md): A payment and its replacement both land
