@@ -186,3 +186,15 @@ fn a_follower_gets_room_for_a_block_however_many_addresses_share_the_budget() {
     assert!(gets_room_beside(16), "a few greedy addresses give way");
     assert!(gets_room_beside(512), "hundreds of addresses crowd it out");
 }
+
+#[tokio::test(start_paused = true)]
+async fn sampling_that_has_gone_to_sleep_notices_a_party_that_begins_to_hold_room() {
+    let limiter = Limiter::new();
+    let caller = limiter.admit(MEMBER.into(), 9);
+    tasks::spawn(limiter.clone().keep_sampling());
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    let _held = caller.hold(2 * UNSAMPLED_BYTES);
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let past_bytes: usize = limiter.accounts.lock().values().map(|it| it.past_bytes).sum();
+    assert!(past_bytes > 15 * UNSAMPLED_BYTES, "only {past_bytes} bytes were sampled");
+}
