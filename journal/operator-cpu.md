@@ -96,4 +96,60 @@ We left it: the cost is the same three checks with 40 operators or 160, and shar
 - Not built: leaving `deposits` and the links between withdrawals out of the bridge log. That is the one large step left, but the archive and the signers read those rows.
 - Not built: looking at the mempool less often once an operator's own Payouts wait in it. At five times the peak, deciding and asking are 27% of a light operator, and no scan of a table shows. By the code, each operator with a batch of its own looks every 25 ms until the block. A longer pause would notice evictions later, and needs the pinning scenarios run against it.
 
-Not run: `thousand`, 160 operators, ten million wallets, ten times the transfers at the peak, and the peak with an operator dead. Our one run of `operator-gone` was on a starved machine, and gave no verdict.
+Not run at that time: `thousand`, 160 operators, ten million wallets, ten times the transfers at the peak, and the peak with an operator dead. Our one run of `operator-gone` was on a starved machine, and gave no verdict.
+
+## A second pass, in release builds
+
+**The aim was 2.5 s a block for operators and watchers, from 3.5. It is missed: about 3.25** (derived). A light operator takes 8 to 11% less, and full ones and watchers about what they did.
+
+Odd and even operators of one bridge ran two builds, so both had the same noise. That was 12 sequencers and 40 operators at the peak, on ten cores whose host was overloaded, over 25 s.
+A light operator took 54.7 ms a second before, and 48.5 after. But 3 of those 11 points are in signing, which didn't change, so the two halves had unequal work.
+
+| a light operator, samples in that run | before | after | change, and its gain alone |
+| --- | ---: | ---: | --- |
+| Signing graphs, and checking their copies | 62 | 53 | None |
+| Sleeping and waking | 37 | 30 | [One beat](waking-together.md), and fewer looks: 2.5% together |
+| Deciding, and asking about the mempool | 36 | 30 | **A lull while others are ahead in line**: 2.2% |
+| Applying entries | 33 | 30 | None |
+| Hashing them | 3 | 1.5 | **An entry keeps its digest**, where three parts each hashed it: 0.5% |
+| Stores | 19 | 15 | **Light blocks in parts**: 1.4%. It writes 1.08 MB/s in place of 1.70. |
+| HTTP/2 | 21 | 21 | |
+| Keelchain's blocks and HTTP/1 | 18 | 16 | |
+| The archive | 15 | 15 | |
+| Certificates | 7 | 8 | |
+| The rest | 27 | 26 | |
+| **All** | **278** | **244** | |
+
+The profile has about 5,000 samples of each half, so a gain is good to about half a point.
+
+**The lull** covered only batches whose Payout was waiting. While one had none, every bystander asked Keelchain five times a second until its own turn, up to 8 s later. It now asks again when half of the time to its turn has passed.
+In `lulls::` the operator in place 35 looks 11 times in 71 ticks, and its Payout is in the mempool one tick after its turn.
+
+**Parts.** The Quay block that brings a Keelchain block's facts has an entry of 600 KB. redb rounded that up to a megabyte, which overflowed its cache, so it was written, read back for its checksum, and written again.
+Parts of 32 KiB each fill a page. A flush also looked for old blocks to drop, which read the oldest rows from the file each time. It now looks only when there are some.
+
+### What is in the entries
+
+| table, in one block of the peak | rows written | removed | kB |
+| --- | ---: | ---: | ---: |
+| `withdrawals` | 3,200 | 1,000 | 344 |
+| `deposits` | 1,040 | 520 | 157 |
+| `watches` | 1,040 | 520 | 78 |
+| The facts | | | 72 |
+| `plans` | 2 | 2 | 51 |
+| All others | 700 | 1,550 | 73 |
+
+A withdrawal is written when it is made, when it is batched if that is later, when it is paid, and when a neighbour in its account's list comes or goes. Only the last could be left out, by a table of links that clients would have to prove too. That is under 2% of a light operator (derived).
+
+### Tried, and left out
+
+| trial, on some operators of one bridge | CPU | why not |
+| --- | ---: | --- |
+| One worker thread, not two | 1.7% less, over 100 s | One slow task would then hold up heartbeats. |
+| Keeping freed memory for 20 s | 2% less, within the noise | 309 MiB against 255 |
+| No huge pages | 4.5% more | It takes 169 MiB against 255, so it stays the rule for large nodes only. |
+
+- **Wrong guess: that wake-ups were the large cost.** One worker saved a fifth of them, for that 1.7%. Much of what a profile charges to the allocator, the trees and the kernel's locks is probably cold caches, with 64 processes taking turns.
+- Not built: checkpoints half as often (1.3%). A restart would replay twice as much.
+- Not built: the archive's postings from rows that are decoded already (1%), and cheaper JSON for a look at the mempool (1%).
+- What is left is a fifth signatures, and a dozen costs of 3 to 12% whose parts are each under 2%.

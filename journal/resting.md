@@ -95,7 +95,7 @@ An earlier 350 s gave much the same ratios. While the load was near 300, sequenc
 A sequencer still wakes 130 to 150 times a second, against 320, and an operator 65, against 130. At a hundredth of the peak, a profile of ac41d7b0 had 35 to 42% of their CPU in the kernel, mostly switching tasks, and no function of ours over 3%.
 So the aim needs fewer timers. The sequencer's largest is the dialler's 25 ms, which runs though every link is up. The rest are many polls of 250 or 500 ms: catching up, handovers, tending, rules, and in an operator, shares, dealing and announcements.
 
-In 30 s of two operators, calls to Keelchain were 1.5 and 6.2 kB/s, and all else was 0.9. We didn't find which calls, or why an operator's traffic is twice that of the first run.
+In 30 s of two operators, calls to Keelchain were 1.5 and 6.2 kB/s, and all else was 0.9. We didn't find which calls, or why an operator's traffic is twice that of the first run. [Later work](waking-together.md) did, and cut its timers.
 
 ## What went wrong
 
