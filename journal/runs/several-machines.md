@@ -297,3 +297,19 @@ The build is `75e31bc7` with the new rota, each sequencer has 2 cores, and each 
 | Second | 92,400 | | 41,700 | 92% | 4.5 | 0.8 |
 
 **Every request had its verdict within 10 s, but Quay kept only 84 to 92% of its work.** The faults cost little. We had guessed at the cost of refusing, and at the governor, whose first budget is a fifth of what it settles on. The profile showed [gaps among nonces](../bugs/NR1-refusals-slow-a-busy-account.md) instead.
+
+### Crossings at twice the capacity
+
+On one 32-core machine, `crashes-and-cheats` at `59c5cdb0` carried 6,734 crossings a block at load 4.5 and refused nothing. At load 9 it carried 5,243, which is 78%, and its slowest verdict took 13.8 s.
+The question: is that Quay's doing, or do the users starve the nodes whose cores they share? It takes a machine for the users, and twelve of 2 cores, so that one sequencer can be killed at a time.
+
+Each of the twelve had a sequencer, three or four operators and a watcher, and played `overload/steady.toml` at `372347f6`. There were no cheats. Each row is one run, no promise broke, and the users were on time.
+
+| load | faults | crossings a block | refused | slowest verdict, s | longest stall, s | slowest withdrawal, blocks |
+| ---: | --- | ---: | ---: | ---: | ---: | ---: |
+| 3.2 | | 4,514 | 0 | 4.4 | 2.0 | 4 |
+| 6.4 | Five machines are killed, each for 6 s | 3,914, which is **87%** | 475,134 | **16.6** | 3.8 | 11 |
+
+An earlier build refused 1,099 requests at load 3.5, so 3.2 is near the capacity.
+
+**It is Quay's doing.** Nothing was turned away for the first 26 s, by when 70,000 requests waited: [NR2](../bugs/NR2-an-overload-passes-for-a-stall.md). After that, at most 9,000 were open.
