@@ -4,6 +4,7 @@
 //! audit of what was voted and confirmed: see [`record::Record`] and [`quay::SimulatedQuay::settle`].
 //! `SIMULATION_SEED=n` runs the tests on another seed.
 
+mod backfill;
 mod censors;
 mod cheats;
 mod crashes;

@@ -44,6 +44,8 @@ pub struct Wires {
     pub hides_history: bool,
     /// Lets blocks be notarized, and none be confirmed.
     pub drops_finalize_votes: bool,
+    /// Machines whose engines can fetch no block.
+    pub unrepaired: BTreeSet<Machine>,
     /// Lets votes to finalize through every cut.
     pub leaks_finalize_votes: bool,
     /// Cheats that keep their own votes to finalize, and the certificates that those complete.
@@ -72,6 +74,7 @@ impl Network {
             cut,
             hides_history: false,
             drops_finalize_votes: false,
+            unrepaired: BTreeSet::new(),
             leaks_finalize_votes: false,
             withholding: BTreeSet::new(),
             sent: BTreeMap::new(),
@@ -158,6 +161,9 @@ impl CheckedSender for Addressed<'_> {
         let wires = &mut *network.wires.lock();
         *wires.sent.entry(*channel as u8).or_default() += recipients.len();
         let mut leaks = false;
+        if *channel == Channel::BlockRepair && wires.unrepaired.contains(machine) {
+            return Unreliable::new(Feedback::Ok);
+        }
         if Channel::BY_EPOCH.contains(channel) {
             let (epoch, inner) = mux::parse(message.clone().into()).unwrap();
             let inner = Bytes::from(inner);
