@@ -28,7 +28,7 @@ Each entry uses the words and figures of its own time. [The manual](../docs/READ
 | --- | --- |
 | **The graph** | [Settling a claim without script arithmetic](settling-a-claim.md) · [The shape of its code and transactions](graph-shape.md) · [Attacks on it](attacks-on-the-graph.md) · [Nothing to pin](nothing-to-pin.md) · [MuSig2 sessions](musig-sessions.md) · [One small stake](one-small-stake.md) · [Recovery leaves and spare Escapes](recovery-leaves.md) · [Migrating by rescue](migrating-by-rescue.md) · [Retrying a migration](retrying-a-migration.md) |
 | **Keelchain** | [Checking, mining and saving a block](keelchain-core.md) · [The fee market](keelchain-fee-market.md) · [A thousand followers](keelchain-followers.md) · [Bitcoin's engine as an oracle](kernel-differential.md) · [Bitcoin Core's unusual answers](core-answers.md) · [Spending older scripts](older-scripts.md) |
-| **Quay** | [The engine](engine.md) · [Rejoining](rejoin.md) · [Replacing a sequencer](replacing-a-sequencer.md) · [Versions and upgrades](upgrades.md) · [Timeouts that adapt](pacing.md) · [The turn watch](turn-watch.md) · [The state store](state-store.md) · [Replay protection](replay-protection.md) · [The client](quay-client.md) · [Overload](overload.md) · [Short of CPU](short-of-cpu.md) · [Load shedding](load-shedding.md) · [Why more load gave less work](no-cliff.md) · [Ending a censor's turn](censors.md) · [A budget for each block](block-budget.md) · [Burned fees](burned-fees.md) · [Hostile peers and callers](hostile-peers.md) · [Requests expire](expiry.md) · [Old and empty disks](original-folders.md) · [Which end dials](dialling.md) · [Flushing every block](flush-every-block.md) · [Changing the rules by a halt](changing-the-rules.md) · [One budget of work](one-budget.md) · [Thirty thousand transfers a second](large-blocks.md) · [Request streams](request-streams.md) · [Pipelined views](pipelined-views.md) · [A sequencer's stages](sequencer-stages.md) |
+| **Quay** | [The engine](engine.md) · [Rejoining](rejoin.md) · [Missed blocks by the page](backfill.md) · [Replacing a sequencer](replacing-a-sequencer.md) · [Versions and upgrades](upgrades.md) · [Timeouts that adapt](pacing.md) · [The turn watch](turn-watch.md) · [The state store](state-store.md) · [Replay protection](replay-protection.md) · [The client](quay-client.md) · [Overload](overload.md) · [Short of CPU](short-of-cpu.md) · [Load shedding](load-shedding.md) · [Why more load gave less work](no-cliff.md) · [Ending a censor's turn](censors.md) · [A budget for each block](block-budget.md) · [Burned fees](burned-fees.md) · [Hostile peers and callers](hostile-peers.md) · [Requests expire](expiry.md) · [Old and empty disks](original-folders.md) · [Which end dials](dialling.md) · [Flushing every block](flush-every-block.md) · [Changing the rules by a halt](changing-the-rules.md) · [One budget of work](one-budget.md) · [Thirty thousand transfers a second](large-blocks.md) · [Request streams](request-streams.md) · [Pipelined views](pipelined-views.md) · [A sequencer's stages](sequencer-stages.md) |
 | **Deposits** | [How Keelchain's blocks reach Quay](keelchain-facts.md) · [Finding deposits](deposit-addresses.md) · [Signing a plan](signing-rounds.md) · [Benching signers](benching.md) · [The seal: script or FROST](frost-seal.md) · [Repairing a seat's share](share-repair.md) · [A deposit key that no absence stops](pair-keys.md) · [Notice of seeds](seed-notices.md) · [Rationing small lots](small-lots.md) · [Escapes' stakes out of fees](stakes-from-fees.md) · [Advances](advances.md) · [The Unsweep](unsweep.md) · [Failing rosters](failing-rosters.md) · [What an absent operator costs a deposit](absent-operator.md) · [Advances under stress](advances-under-stress.md) · [Where the slowest deposits waited](deposit-waits.md) · [Where a rush of deposits waits](deposit-rush.md) · [An address commits to its terms](deposit-terms.md) · [Going on without a signer](signer-availability.md) |
 | **Withdrawals** | [Racing to pay](payout-racing.md) · [Pinning](pinning.md) · [The last misses of the 2 hours](two-hours.md) · [Payouts in the next block, and their fees](next-block.md) · [A quiet bridge](growing-batches.md) · [Its last vbytes, and its operators' profit](saving-up.md) · [A batch that nobody can afford](splitting-a-batch.md) · [When every operator is poor](poor-operators.md) · [Cutting coins to fit](cutting-coins-to-fit.md) · [Which lot to claim](claim-policy.md) · [Idle credit](idle-credit.md) · [Small credit](small-credit.md) · [Repaying at once](early-repayment.md) · [The Redeem](redeem.md) · [A few claimants](few-claimants.md) · [Lots and lanes](lots-and-lanes.md) · [Too many withdrawals, too few coins](admission.md) · [An answer to every request](no-room.md) · [Quotes that warn](quotes.md) · [Promised coins](promised-coins.md) · [Spare lanes](spare-lanes.md) · [Partial Payouts, and a request with no deadline](partial-payouts.md) · [Deadlines first](deadlines-first.md) · [Payees that lose coins](bad-payees.md) · [Repaying at once](prompt-takes.md) |
 | **Guarding the vault** | [A second lock on the Take](sealed-takes.md) · [The storm of false claims](claim-storm.md) · [A swamped node](swamped-node.md) · [Late Challenges](late-challenges.md) · [A captured Quay](captured-quay.md) · [One veto path](one-veto-path.md) · [Vouching for a snapshot](vouching.md) · [States that an operator couldn't check](unchecked-states.md) · [One graph for a lot](second-graphs.md) · [Signposts](signposts.md) · [Slow links](slow-links.md) · [The security review](security-review.md) · [Reading one account in five ways](five-ways.md) · [Contradictions in the manual](contradictions.md) · [What stops an operator](what-stops-an-operator.md) · [One rule for credit](credit.md) · [Forks](forks.md) · [Ejections and the veto](ejections.md) · [Announcing harbour payouts](announcements.md) · [Who pays for them](harbour-fees.md) · [Reviews of the cures](reviews-of-the-cures.md) · [Why signatures can't beat a captured Quay](signatures-alone.md) · [An operator's trust in Quay](trust-in-quay.md) |

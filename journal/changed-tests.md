@@ -993,3 +993,15 @@ A second equal payment now [needs `--again`](repeated-commands.md). No assertion
 | The simulation's books, of a payment to itself | A dear one is priced by the largest recent payment of the same coin, since a replacement must pay that one's whole fee ([MY3](bugs/MY3-dear-payments-to-itself.md)). The rates and the ceiling are as they were. **Looser** by that case. | Not yet |
 | The end of a simulated run | Its 150 blocks were derived for one claim, but a receipt claims small lots one after another, for as long as its credit lasts. Where credit must be repaid, a run now goes on while an honest Release was buried in the last 48 blocks, if all other work had ended within the 150. **Looser** by that case. | Not yet |
 | `one_whose_last_messages_reach_only_some_…` | Its limit is back from 2 s to 1.5, now that [the cause is cured](bugs/N800-a-backlog-too-large-for-any-turn.md#a-voter-that-asks-the-dead), and its name says so. Its clock is seeded, and the worst of 13 seeds is 1.29 s. | Not yet |
+
+## More cores for timed tests
+
+No limit, workload or seed changed.
+
+| test | change | second reader |
+| --- | --- | --- |
+| `bad_week`, `bad_week_on_slow_disks` | Each has 26 cores, one after the other, where both had 8 at once. They were specified for a machine of 32. A host that withholds two fifths of 8 cores leaves under the 5 to 5.6 that the scenario uses. [On slow disks](runs/bad-week.md#absences-that-overlap) the p99 was 22 on 5 cores and 18 on 8 before the fixes, and 18 and 11 after the first. **Looser** in its machine: no test now plays it short of CPU. | Not yet |
+| The cluster's tests of `bench`, `repayment`, `membership`, `light`, `committee`, `cheats`, `old_seal`, `hosts` and `links` | Four cores in place of two, and eight for the smoke test with a graph for each deposit. They play short blocks in real time. **Looser** in their machine. | Not yet |
+| The slices of seeds, the search, and the other tests that only compute | They are ended after 30 minutes, not 10, and the slice at production's timing has 8 cores. None has a deadline of its own. | Not yet |
+| `a_signer_pleads_lag_only_while_its_keelchain_node_answers` | It also checks the answers to heartbeats. Stricter. | Not yet |
+| `simulated::backfill` | It is new. Its first draft counted the engine's fetches, and failed: on a simulated disk the engine fetches 100 blocks before the first page comes. It now lets the engine fetch none. | Not yet |

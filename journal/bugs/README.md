@@ -14,8 +14,8 @@ component | open | in all
 [Operator](#operator) | 24 | 157
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 7 | 91
-[Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
-[Signing](#signing) | 4 | 15
+[Sequencer and consensus](#sequencer-and-consensus) | 5 | 70
+[Signing](#signing) | 4 | 16
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 21
 [TypeScript client](#typescript-client) | 0 | 60
@@ -585,6 +585,8 @@ component | open | in all
 - [N720](N720-pending-after-expiry.md): A request that had expired in a sequencer's pool was called pending
 - [N722](N722-flood-takes-listeners-memory.md): A flood of calls could fill the memory that a relay keeps for listeners
 - [N830](N830-damaged-votes-forgotten.md): A sequencer forgot that damage had taken its votes, and ignored its owner's consent
+- [NW1](NW1-a-restarted-sequencer-stays-out.md): On slow disks, a restarted sequencer stays out for up to 13 Keelchain blocks
+- [NW2](NW2-a-minority-passes-over-a-leader.md): A minority that passes over a leader leaves a bare quorum short of votes
 - [O3](O3-dust-stops-the-scan.md): Dust on an operator's address, and then a reorg or a restart, stops it for good
 - [O4](O4-narrow-link.md): A node that is 16 heavy blocks behind Keelchain on a narrow link never catches up
 - [O9](O9-node-comes-back-behind.md): A Keelchain node that comes back without its newest blocks ends the operator's process
@@ -638,6 +640,7 @@ component | open | in all
 - [MX3](MX3-strikes-for-awaiting-an-attestation.md): Attesters that withhold can have honest light operators struck, and left out of plans for hours
 - [N2802](N2802-a-lost-node-passes-for-lag.md): A signer that has lost its Keelchain node is waited for as if it only lagged
 - [N700](N700-a-block-behind.md): A member whose Keelchain node stayed a block behind was suspended, and did nothing
+- [NW3](NW3-absent-signers-are-found-late.md): On a busy machine, an absent signer is found two or three blocks late
 - [O8](O8-early-take-of-a-rotated-key.md): One sequencer sends a rotated key's lot to the retired wallet
 - [TZ1](TZ1-a-new-sealer-looks-like-a-rewrite.md): After a plan takes another sealer, an honest snapshot is refused as rewritten
 

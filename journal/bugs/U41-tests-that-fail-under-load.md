@@ -23,4 +23,4 @@ A run on slow disks that got under 4 cores still failed, so this stays open. No 
 
 ## Where it stands
 
-Three fixes were tried, and were not enough on under 4 cores. A fix for the test of halts was not reached.
+[Three more faults](../runs/bad-week.md#absences-that-overlap) are fixed, and each week now has 26 cores. The scenario uses 5 to 5.6, and still fails on 5. A fix for the test of halts was not reached.

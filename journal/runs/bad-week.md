@@ -58,3 +58,38 @@ Was that the crowd, or a regression? That machine was occupied, so each of these
 
 That shows no regression, and no margin in either build: the scenario keeps about nine tenths of 8 cores busy. [Cheaper signing](../pair-keys.md) was built later.
 Meanwhile the two run on the same 8 cores each, with the same limits, but no other timed test runs beside them.
+
+## Absences that overlap
+
+CI then refused 75e31bc7, since the run on slow disks gave up by block 47. We traced every plan, listing and Quay block again.
+
+These are release builds on seed 1, on cores of their own, while compilers filled the machine's other cores. The host's share is of the whole machine, over the run. Short runs have 56 blocks, or 50 with sound disks, and a short drain, so only their waits count. Each ran once.
+
+| code | disks | cores | length | taken by the host | deposits' median and p99 | longest stall, ms |
+| --- | --- | ---: | --- | ---: | --- | ---: |
+| 75e31bc7 | slow | 5 | short | 9% | 9, **22** | 5,403 |
+| 75e31bc7 | slow | 8 | short | 15% | 9, **18** | 5,819 |
+| with [NW1](../bugs/NW1-a-restarted-sequencer-stays-out.md) | slow | 5 | short | 10% | 9, **18** | 4,311 |
+| with NW1 | slow | 8 | short | 13% | 8, 11 | 1,081 |
+| with NW1 to NW3 | slow | 8 | short | 4% | 8, 10 | 880 |
+| with NW1 to NW3 | slow | 8 | whole, and passed | 3% | 8, 10 | 1,113 |
+| with NW1 to NW3 | sound | 8 | short | 4% | 7, 10 | 546 |
+
+The host took less in the last three, so they don't show what NW2 and NW3 gain in the p99. Their own files have what each changed in the trace. One more run, with earlier snapshots, is in [the entry on backfill](../backfill.md#options).
+
+**Where a late deposit's blocks go.** Faults fall at the start of a block, just before its plan is ordered, and most blocks have one. So a fault ends that block's plan, and the next plan must have its graph stored before the next fault.
+That takes 1 to 2 s to find the absence, one of Quay's blocks to order the plan, two rounds, and another block. One block's deposits lost five plans in a row, to five different faults.
+Everything that slows one of those steps therefore adds whole blocks:
+
+| cause | cost |
+| --- | --- |
+| [NW1](../bugs/NW1-a-restarted-sequencer-stays-out.md): restarted sequencers stayed out, until Quay had a bare quorum or none | Stalls of 2 to 6 s |
+| [NW2](../bugs/NW2-a-minority-passes-over-a-leader.md): nodes disagreed on which leaders to pass over | About 1 s a view, on a bare quorum |
+| [NW3](../bugs/NW3-absent-signers-are-found-late.md): absent signers were found late | 1 to 2 blocks each time |
+
+**What it wasn't.** The light operators didn't all become full: one did in the run that was checked. In the whole run, every member that was listed had met a fault shortly before.
+
+**The CPU.** The scenario uses 5 to 5.6 cores when it has 8, in bursts after each Keelchain block, so on 5 it is simply short. The profile is flat.
+Operators take 45% and sequencers 42%. Signing is about 15% of the whole, HTTP/2 9%, the engine 10%, and the kernel 28%, which overlaps those. We found nothing large to avoid, and cut only the alerts about members that are known to be away.
+
+**What is left.** A p99 of 10 comes from faults on three blocks in a row, as at 23 to 25, and from a coordinator that dies with its Sweep signed and unsent. Five cores are still too few. Ten runs in a row were not made.
