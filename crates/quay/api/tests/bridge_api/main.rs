@@ -7,6 +7,7 @@ mod changes;
 mod crowds;
 mod databases;
 mod dropped;
+mod followers;
 mod forecasts;
 mod heads;
 mod history;
