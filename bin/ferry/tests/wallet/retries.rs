@@ -59,7 +59,8 @@ async fn a_retry_after_the_result_is_refused_and_again_makes_a_second_payment() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_crossing_that_does_not_arrive_fails_its_command_and_each_retry() {
-    let town = Town::with_no_blocks().await;
+    // No node keeps an archive here, and a Quay that lags can take 12 blocks between two looks.
+    let town = Town::with(|blueprint| blueprint.settings.finished_blocks = 2_000).await;
     let (alice, controls) = (town.funded_user("alice").await, &town.bridge.controls);
     fund_on_quay(&town, &[alice.key().id()], Amount::ONE_BTC).await;
     alice.until("balance", |it| units(&it["quay"]) > 0).await;
