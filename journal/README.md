@@ -34,7 +34,7 @@ Each entry uses the words and figures of its own time. [The manual](../docs/READ
 | **Guarding the vault** | [A second lock on the Take](sealed-takes.md) · [The storm of false claims](claim-storm.md) · [A swamped node](swamped-node.md) · [Late Challenges](late-challenges.md) · [A captured Quay](captured-quay.md) · [One veto path](one-veto-path.md) · [Vouching for a snapshot](vouching.md) · [States that an operator couldn't check](unchecked-states.md) · [One graph for a lot](second-graphs.md) · [Signposts](signposts.md) · [Slow links](slow-links.md) · [The security review](security-review.md) · [Reading one account in five ways](five-ways.md) · [Contradictions in the manual](contradictions.md) · [What stops an operator](what-stops-an-operator.md) · [One rule for credit](credit.md) · [Forks](forks.md) · [Ejections and the veto](ejections.md) · [Announcing harbour payouts](announcements.md) · [Who pays for them](harbour-fees.md) · [Reviews of the cures](reviews-of-the-cures.md) · [Why signatures can't beat a captured Quay](signatures-alone.md) · [An operator's trust in Quay](trust-in-quay.md) |
 | **Running it** | [Founding with no shared secret](ceremony.md) · [Status, doctor and alerts](running-a-node.md) · [TLS and the release](tls.md) · [Operators' and lenders' books](books.md) · [Failing disks](failing-disks.md) · [Clock steps](clock-steps.md) · [Changing the roster](changing-the-roster.md) · [Retiring a seat](retiring-a-seat.md) · [Lots that never roll](lots-that-never-roll.md) · [Claims and Sweeps that never end](unfinished-claims.md) · [The web app](web-app.md) · [Moving coins](moving-coins.md) · [Users' mistakes](mistakes.md) · [Repeated commands](repeated-commands.md) · [The API and its client](bridge-api.md) · [An alarm for any failing duty](failing-duties.md) · [Replacing a payment](replacing-payments.md) · [The same in TypeScript](typescript-payments.md) · [Both wallets' vectors](wallet-vectors.md) · [Proven payments](proven-payments.md) · [A row for each change of a balance](balance-changes.md) |
 | **The code** | [The field's words](words.md) · [The tree, the binary and the checks](tree-and-binary.md) · [Folders, rows and circles](state-folders.md) · [Patches on patches](patches-on-patches.md) · [A new reader](a-new-reader.md) · [A shorter manual](shorter-manual.md) · [One mechanism for each job](one-mechanism.md) · [One kind of Take](one-kind-of-take.md) · [Build time and size](build-time.md) |
-| **Speed** | [The baseline](baseline.md) · [Pooling](pooling.md) · [Bottlenecks](bottlenecks.md) · [CPU a crossing](cpu-a-crossing.md) · [A sequencer's CPU](sequencer-cpu.md) · [An operator's](operator-cpu.md) · [Every cost, in a release build](quiet-profile.md) · [Reads that share a call](shared-reads.md) · [Attestations](attestations.md) · [No trie](no-trie.md) · [Flat memory](memory.md) · [The archive](archive.md) · [The history](history.md) · [Faults at the peak](faults-at-peak.md) · [Five times the peak](five-times.md) · [The state store, again: in place, on disk, or in arenas](state-in-arenas.md) · [Accounts in sorted layers](accounts-in-layers.md) · [Reusing the trie's nodes](reusing-trie-nodes.md) · [What Quay costs with nothing to do](fixed-cost.md) · [Resting](resting.md) · [Waking together](waking-together.md) · [Work that doesn't grow with the vault](vault-index.md) · [Asking Keelchain less, and answering for less](asking-keelchain-less.md) · [Where the time goes](where-the-time-goes.md) · [Every operator keeps the archive](operators-keep-the-archive.md) · [Light operators](light-operators.md) · [The executing thread](executing-thread.md) · [What a crossing costs to execute and to sign](execution-cost.md) |
+| **Speed** | [The baseline](baseline.md) · [Pooling](pooling.md) · [Bottlenecks](bottlenecks.md) · [CPU a crossing](cpu-a-crossing.md) · [A sequencer's CPU](sequencer-cpu.md) · [An operator's](operator-cpu.md) · [Every cost, in a release build](quiet-profile.md) · [What is left in a sequencer](a-flat-profile.md) · [Reads that share a call](shared-reads.md) · [Attestations](attestations.md) · [No trie](no-trie.md) · [Flat memory](memory.md) · [The archive](archive.md) · [The history](history.md) · [Faults at the peak](faults-at-peak.md) · [Five times the peak](five-times.md) · [The state store, again: in place, on disk, or in arenas](state-in-arenas.md) · [Accounts in sorted layers](accounts-in-layers.md) · [Reusing the trie's nodes](reusing-trie-nodes.md) · [What Quay costs with nothing to do](fixed-cost.md) · [Resting](resting.md) · [Waking together](waking-together.md) · [Work that doesn't grow with the vault](vault-index.md) · [Asking Keelchain less, and answering for less](asking-keelchain-less.md) · [Where the time goes](where-the-time-goes.md) · [Every operator keeps the archive](operators-keep-the-archive.md) · [Light operators](light-operators.md) · [The executing thread](executing-thread.md) · [What a crossing costs to execute and to sign](execution-cost.md) |
 | **Distance** | [Keelchain as a network](keelchain-network.md) · [Ordinary lag costs only the lag](ordinary-lag.md) · [Syncs in a row](syncs-in-a-row.md) · [Round trips on three continents](round-trips.md) · [A thin link is slow, and not dead](thin-links.md) · [One authenticated channel between members](members-channel.md) · [Regions in scenarios](regions.md) · [Links that carry packets](packet-links.md) |
 | **Many wallets** | [One stream for a wallet](wallet-stream.md) · [A relay's index of Keelchain's coins](coin-index.md) · [Ten million wallets](ten-million-wallets.md) · [Huge pages](huge-pages.md) · [Packing the index](packing-the-index.md) · [Deleting empty accounts](empty-accounts.md) |
 | **Recovery** | [Resuming after a deep reorg](resuming-after-a-reorg.md) · [Refounding](refounding.md) · [Old images of disks, and power cuts](old-images.md) · [The passage to rules 4](rules-4.md) · [Quay commitments](quay-commitments.md) · [The passage to rules 5](rules-5.md) |

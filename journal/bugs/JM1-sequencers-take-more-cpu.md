@@ -20,4 +20,4 @@ Signing, execution and waking are each about 20 s above their floors. Profile an
 
 ## Where it stands
 
-[Timed in turn](../runs/crossing-cost-under-rules-5.md#the-peak-cut-to-30-blocks), sequencers take 228 s against 198, and a crossing 0.62 of 0.3.0's CPU. [The profile](../quiet-profile.md#what-is-left-to-try) has what is left to try.
+[Timed in turn](../runs/crossing-cost-under-rules-5.md#the-peak-cut-to-30-blocks), sequencers take 228 s against 198, and a crossing 0.62 of 0.3.0's CPU. [The profile](../quiet-profile.md#what-is-left-to-try) has what is left to try. [A later one of the sequencers](../a-flat-profile.md#what-would-reach-the-aim) found nothing over 3% that weakens no check.
