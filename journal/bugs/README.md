@@ -14,7 +14,7 @@ component | open | in all
 [Operator](#operator) | 24 | 157
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 7 | 92
-[Sequencer and consensus](#sequencer-and-consensus) | 5 | 70
+[Sequencer and consensus](#sequencer-and-consensus) | 6 | 71
 [Signing](#signing) | 4 | 16
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 21
@@ -544,6 +544,7 @@ component | open | in all
 - [JM1](JM1-sequencers-take-more-cpu.md): Sequencers take more CPU at the peak than in 0.3.0, so a crossing misses its target
 - [N2102](N2102-policies-are-shed.md): Overload also sheds changes of policy and closings of keys
 - [N800](N800-a-backlog-too-large-for-any-turn.md): Far apart, one lost turn in a run of withdrawals stalls Quay for several more
+- [NR2](NR2-an-overload-passes-for-a-stall.md): An overload of crossings is shed too late, so its first requests wait over 10 seconds
 - [U20](U20-no-block-after-a-power-cut.md): No block came for 45 s after every node was killed
 - [U31](U31-backup-test-fails-now-and-then.md): The test of a backup with old blocks fails now and then
 
