@@ -8,8 +8,8 @@ Tests: none, since it takes 32 cores; `ferry bench scenarios/overload/crashes-an
 
 [At twice its capacity for crossings](../runs/several-machines.md#crossings-at-twice-the-capacity), with faults, the slowest verdict took 13.8 s on one machine and 16.6 s on thirteen. Quay kept 78 and 87% of its work. The aims are 10 s and 90%.
 
-On the thirteen, blocks came every 0.3 s for the first 4 s, and carried all that was offered. Then the signing of Sweeps began, and by 13 s they were 2 to 4 s apart, though mostly full. One sequencer set a budget after 11 s.
-The next seven did after 19 to 23 s, when their oldest requests had waited 5.7 to 8.7 s. An overload of transfers alone is shed within 3 s.
+On the thirteen, blocks came every 0.3 s for the first 4 s, and carried all that was offered. Then the signing of Sweeps began, and by 15 s they were 2 to 4 s apart, though most held 1 to 2.4 MB. One sequencer set a budget after 11 s.
+The next seven did after 19 to 23 s, when their oldest requests had waited 5.7 to 8.7 s. An overload of transfers alone is shed after 2 to 4 s.
 
 ## Cause
 

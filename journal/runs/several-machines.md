@@ -312,4 +312,4 @@ Each of the twelve had a sequencer, three or four operators and a watcher, and p
 
 An earlier build refused 1,099 requests at load 3.5, so 3.2 is near the capacity.
 
-**It is Quay's doing.** Nothing was turned away for the first 26 s, by when 70,000 requests waited: [NR2](../bugs/NR2-an-overload-passes-for-a-stall.md). After that, at most 9,000 were open.
+**It is Quay's doing.** Most sequencers turned nothing away for the first 21 s, by when 70,000 requests were open: [NR2](../bugs/NR2-an-overload-passes-for-a-stall.md). After that, at most 9,000 were open.
