@@ -40,3 +40,14 @@ A rule that refuses honest Payouts can be turned against them, so it has these b
 
 A report names its block by height. If a reorg mines a Payout at or below that height, which the old branch had left out, its coins count until the next report, about a round trip later (reasoned). Quay keeps only the hash of its tip, so it can't tell which branch a report is of.
 Lowering every report's height at a reorg would take Payouts off twice, and refuse deadlines for up to 6 blocks after each.
+
+## What holds down the share that gets a deadline
+
+`overtaken` asks for 7 parts of 250 coins a block. Each of eight wallets of 3,000 pays 11, since fees take a little, and a coin goes round in about 14 blocks. So they pay 6.3 a block, or 90% (derived).
+Seed 9202, which had 72% [on a starved machine](bugs/MU2-late-on-a-starved-machine.md), had 704 of 770 with these rules, or 91%, and none late. That was one run of a development build, in which Quay confirmed in 0.5 s at the 99th percentile. Operators had fronted 20,700 of their 24,000 coins on average.
+
+So coins set the share, and Quay's rule costs next to nothing. A coin needs several confirmations to go round, and where each takes a block or more, refusing more is the true answer (reasoned).
+Counting Takes a block further ahead would admit six more in a whole run, and that run's longest wait was already 9. We changed nothing for it.
+
+The same build missed a limit in two other scenarios, with no promise broken. It had 10 cores, which `thin-capital` shared with that run, and Quay's median confirmation took 2 s. `bank-run-one-honest` accepted 53,196 withdrawals against 140,400, and paid all within 7 blocks. `thin-capital`, cut to 75 blocks, paid all within 8, but its 99th percentile was 6 against 3.
+We take both for want of CPU. The old rules were not played in that build, so these runs don't show it.

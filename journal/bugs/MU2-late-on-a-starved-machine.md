@@ -22,4 +22,4 @@ But operators are short of coins in both, so [MY1](MY1-a-mined-part-leaves-its-c
 
 ## What to try
 
-Play both seeds on cores of their own, and with MY1's fix under the same crowding. Neither run was repeated.
+With MY1 fixed, and a Quay that kept up, seed 9202 [had none late and accepted 91%](../promised-coins.md#what-holds-down-the-share-that-gets-a-deadline). Neither seed has been played again under the same crowding.

@@ -12,6 +12,7 @@ So we guess that few lanes could be used while the others left the earlier seal.
 
 A second reading of the same seeds found no cause either. It first blamed the rule in `move_batons` that voids a late batch under an earlier seal, but that waits 12 blocks, and the withdrawal of 1008941 was 9 old.
 1009398 has four deep reorgs within 11 blocks, and may be [K17](K17-no-block-survives.md). 1009070 looks like [N878](N878-late-batches-take-the-coins.md): it fails with no reorg or replacement, and passes with the veto off or twice the wallet.
+Its trace bears that out. The one honest operator holds 2.08 coins, of which 0.4 are the fee reserve that it keeps with the veto on, and the withdrawal is of 1.9.
 
 ## Cause
 

@@ -11,7 +11,7 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 24 | 157
+[Operator](#operator) | 25 | 158
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 7 | 92
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
@@ -281,6 +281,7 @@ component | open | in all
 - [N82](N82-large-bribes-against-every-lane.md): Bribes of about 0.1 coin against every Payout make a long queue late
 - [N841](N841-a-slow-offer-misses-the-block-that-stands.md): A short batch misses its first block, which may be the only one that reorgs leave standing
 - [N878](N878-late-batches-take-the-coins.md): When every operator is short of coins, small withdrawals that one of them could afford miss their 2 hours
+- [ND2](ND2-a-miss-that-was-none.md): An operator can count one missed block too many, and bid its ceiling early
 
 **No fix possible**
 

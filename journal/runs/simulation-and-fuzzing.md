@@ -107,6 +107,21 @@ At dc138636, in a development build, **17 of 10,000 new seeds failed**, none wit
 
 With `pay-an-outgrown-payout-again-in-the-simulation` planted, 13 of 300 of those seeds reported a withdrawal that was paid twice.
 
+## After those were cured
+
+[The cures](../new-seeds.md#with-poor-operators-that-report-their-coins) came first. Then, in a development build on a crowded machine, **1 of 1,636 new seeds failed**, by [ND2](../bugs/ND2-a-miss-that-was-none.md). All had `--reporting`. This is a sample, and not the 10,000.
+
+| seeds | options | failed | CPU a seed |
+| --- | --- | ---: | ---: |
+| 7200000..7200700 | `--hard-times` | 0 | 1.3 s |
+| 7202000..7202500 | None | 0 | 0.8 s |
+| 7204500..7204600 | `--shifting` | 0 | 1.0 s |
+| 7205500..7205600 | `--replacing` | 0 | 1.6 s |
+| 7206500..7206600 | `--light` | 1 | 1.2 s |
+| 7207100..7207200 | `--faulty-nodes --lending` | 0 | 1.0 s |
+| 7207700..7207730 | `--stuck-pool` | 0 | 1.4 s |
+| 7207900..7207906 | `--production` | 0 | 24 s |
+
 ## Planted bugs
 
 `scripts/plant-bugs` at `bd66adc` caught 73 of 79. Each of the other six was then mended, planted by hand, and caught.
