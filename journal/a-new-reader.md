@@ -41,3 +41,21 @@ as did the version tests of `replica` and `follower`, 12 seeds of the simulation
 | A cluster test, and the changelog, take 2 to be the newest version | Upgrading lists both |
 
 **Left:** `quay-state` has no test that P2A is refused. Its test of unpayable scripts tries only `OP_RETURN`.
+
+## Thirty comments, without the code
+
+**The score is model-labelled: 25 of 30, where the target is 27.** With the three that were half understood it is 28. Thirty is too few to tell either from 9 in 10: the 95% interval of the first is about 66% to 93%.
+
+The reader was a language model that had written none of the project, and it marked its own answers. It had read the README and the glossary, and saw each comment with its file's path, but not the item's name.
+It wrote down all 30 readings before it opened any source. They were drawn with seed 65 from the 10,555 doc comments of the 926 source files that changed between 2212981f and ed1d8388, tests left out. So not every comment is itself new.
+
+| comment | where | what the reader lacked | |
+| --- | --- | --- | --- |
+| "Tries again to name the entries that lack a name: those with these `terms`, or else all." | `wallet-service/feed/naming.rs` | That naming an entry is finding its customer, and that terms are a deposit address's | Missed |
+| "What Quay has yet to repay for one of its trees." | `bridge/stakes/rows.rs` | That a tree is a transaction of stake outputs. The glossary has no *tree* | Missed |
+| "Takes from an earlier entry what a later block could no longer tell." | `indexer/history/records.rs` | Which facts those are | Half |
+| "… So the numbers leap at each that is from before rules 5." | `wallet-service/feed/numbers.rs` | What *each* is, and why a leap helps | Half |
+| "For a block's duties." | `quay-state/budget.rs` | That it is a budget of execution. The reader guessed bytes | Half |
+
+Three of the other 25 were right only by a guess at a word that the glossary lacks: *patience*, *the books* and *offer*.
+The five were not rewritten, since mending a sample would change the score and not the code. What they share is a private noun, or a pronoun in place of one.

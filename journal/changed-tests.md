@@ -4,7 +4,7 @@ The credit rule, the second lock and the budgets changed many tests with them. A
 the simulation's books or the second checker, and each change to the reviews' tests. All of those keep their names and assertions.
 The shared scenarios that the project ships are unchanged to the byte.
 
-[The changes that came with rules 5](runs/changed-tests-rules-5.md) have a page of their own, and so have [those of the redesigns](runs/changed-tests-redesigns.md).
+[The changes that came with rules 5](runs/changed-tests-rules-5.md) have a page of their own, and so have [those of the redesigns](runs/changed-tests-redesigns.md). [A last review](runs/review-before-the-release.md) has a verdict on each changed scenario.
 
 ## Looser, and made strict again
 
@@ -964,17 +964,17 @@ An independent review read every other change to an existing test, scenario, che
 
 | test | change | review |
 | --- | --- | --- |
-| `wallet::custody_under_load`, `of_many_payments_that_race_for_an_invoice_…`, and the invalid requests of `quay::hostile` | They send the same request again after `Held`, `Unavailable` or an overload, for 180 s at most. Each must still get its exact verdict. | Not yet |
-| `the_sweeps_operator_is_replaced_within_the_plan_…` | Its plans have production's 120 s, not the tests' 12 s. The Sweep must still come within 60 s, by the first plan. | Not yet |
-| `a_halt_of_quay_that_outlasts_both_timeouts_…`, `a_payee_keeps_its_lock_through_a_halt_…` | Turns take 2 s, so a lock's grace is 40 to 48 s, not 10 to 12. Production's is 10 minutes. The second's halt takes 68 s, not 30, so that it still outlasts the grace. | Not yet |
-| The browser's two tests of a fast deposit, and its test of the consoles | One block is mined, and no more until the advance has shown. They no longer bound how soon it comes. | Not yet |
-| `the_tour_crosses_both_ways_…` | Its blocks take 3 s, not 0.5 s, since the lender has only the six until the mint. | Not yet |
-| `a_node_that_is_only_slow_to_reject_…` | It is new, and its first draft failed on a starved machine. That gave the prompt nodes 50 ms to answer, so its premise of one slow node didn't hold. They now have 10 s. | Not yet |
-| `scripts/follow-guide` | A guide's `ferryd doctor` and `ferry status` are repeated for two minutes until they pass. They had one try. | Not yet |
-| The harness's `wait_ready` | A call to `/health` has as long as the wait has lasted, where it had 2 s. The wait's own limit is the same. | Not yet |
-| The Python fuzzer | Each node is asked about crossings that were made just before its own run. Seed and examples are the same. | Not yet |
-| `bridge_api::indexers`, `consensus::tcp` | They listen on a loopback address of their own. The first's edits of SQLite wait 120 s for the relay's lock, not 5. | Not yet |
-| The client of `bridge_api::archive`, `light` and `operators` | It gives up after 5 s, not 1. No test times it. | Not yet |
+| `wallet::custody_under_load`, `of_many_payments_that_race_for_an_invoice_…`, and the invalid requests of `quay::hostile` | They send the same request again after `Held`, `Unavailable` or an overload, for 180 s at most. Each must still get its exact verdict. | An independent review: as strict in each verdict. **Looser** in that a `Held` or `Unavailable` from a well Quay no longer fails them, which `follower::rejections` covers |
+| `the_sweeps_operator_is_replaced_within_the_plan_…` | Its plans have production's 120 s, not the tests' 12 s. The Sweep must still come within 60 s, by the first plan. | An independent review: **looser** in time alone. It still demands the first plan, and its first revision |
+| `a_halt_of_quay_that_outlasts_both_timeouts_…`, `a_payee_keeps_its_lock_through_a_halt_…` | Turns take 2 s, so a lock's grace is 40 to 48 s, not 10 to 12. Production's is 10 minutes. The second's halt takes 68 s, not 30, so that it still outlasts the grace. | An independent review: **looser** in how soon a funder must unlock, and still far inside production's grace. The balances are checked as before |
+| The browser's two tests of a fast deposit, and its test of the consoles | One block is mined, and no more until the advance has shown. They no longer bound how soon it comes. | An independent review: as strict in what must show. It no longer bounds how soon |
+| `the_tour_crosses_both_ways_…` | Its blocks take 3 s, not 0.5 s, since the lender has only the six until the mint. | An independent review: **looser** in time alone. The tour is no longer played at its fastest |
+| `a_node_that_is_only_slow_to_reject_…` | It is new, and its first draft failed on a starved machine. That gave the prompt nodes 50 ms to answer, so its premise of one slow node didn't hold. They now have 10 s. | An independent review: as strict. Its slow node still answers last, and its verdict is exact |
+| `scripts/follow-guide` | A guide's `ferryd doctor` and `ferry status` are repeated for two minutes until they pass. They had one try. | An independent review: **looser**: a check that fails now and then on a well bridge would pass |
+| The harness's `wait_ready` | A call to `/health` has as long as the wait has lasted, where it had 2 s. The wait's own limit is the same. | An independent review: as strict about the wait's limit. **Looser** in that a slow `/health` counts |
+| The Python fuzzer | Each node is asked about crossings that were made just before its own run. Seed and examples are the same. | An independent review: as strict |
+| `bridge_api::indexers`, `consensus::tcp` | They listen on a loopback address of their own. The first's edits of SQLite wait 120 s for the relay's lock, not 5. | An independent review: as strict |
+| The client of `bridge_api::archive`, `light` and `operators` | It gives up after 5 s, not 1. No test times it. | An independent review: as strict |
 
 ## Repeated commands
 
@@ -982,18 +982,18 @@ A second equal payment now [needs `--again`](repeated-commands.md). No assertion
 
 | test | change | review |
 | --- | --- | --- |
-| Those in `wallet::` (`copies`, `dropped`, `fresh_addresses`, `mistakes`, `paying_once` and `old_crossings_come_from_an_indexer_…`), `operating::books`, `operating::own_coins` and `ceremony::parties_who_share_no_secret_…` that mean an equal payment, the Python fuzzer's set-up, and the guide to running a node | Such a command has `--again`. Where it must finish an interrupted one, that has `--again` too. | Not yet |
-| `of_a_rejected_payment_and_the_next_only_one_lands` | Its second payment is of 0.4 coin, not 0.5, since `--again` would pass over the refusal that it checks. | Not yet |
-| `a_genesis_wallet_or_network_file_of_another_version_…` | The newer wallet file is of version 3. | Not yet |
-| `a_strangers_locks_stall_no_restored_wallet_and_fill_no_maker` | It asks for its quote, which takes two coins, once those are [buried](bugs/NL2-a-funding-that-cant-be-cancelled.md). The maker has taken no round meanwhile, so it still has all 257 swaps. | Not yet |
+| Those in `wallet::` (`copies`, `dropped`, `fresh_addresses`, `mistakes`, `paying_once` and `old_crossings_come_from_an_indexer_…`), `operating::books`, `operating::own_coins` and `ceremony::parties_who_share_no_secret_…` that mean an equal payment, the Python fuzzer's set-up, and the guide to running a node | Such a command has `--again`. Where it must finish an interrupted one, that has `--again` too. | An independent review: as strict. Those that expect a refusal of an unsettled payment still run without `--again` |
+| `of_a_rejected_payment_and_the_next_only_one_lands` | Its second payment is of 0.4 coin, not 0.5, since `--again` would pass over the refusal that it checks. | An independent review: as strict |
+| `a_genesis_wallet_or_network_file_of_another_version_…` | The newer wallet file is of version 3. | An independent review: as strict |
+| `a_strangers_locks_stall_no_restored_wallet_and_fill_no_maker` | It asks for its quote, which takes two coins, once those are [buried](bugs/NL2-a-funding-that-cant-be-cancelled.md). The maker has taken no round meanwhile, so it still has all 257 swaps. | An independent review: as strict, since no round comes between |
 
 ## Promised coins, and the last failing seeds
 
 | test | change | review |
 | --- | --- | --- |
-| The simulation's books, of a payment to itself | A dear one is priced by the largest recent payment of the same coin, since a replacement must pay that one's whole fee ([MY3](bugs/MY3-dear-payments-to-itself.md)). The rates and the ceiling are as they were. **Looser** by that case. | Not yet |
-| The end of a simulated run | Its 150 blocks were derived for one claim, but a receipt claims small lots one after another, for as long as its credit lasts. Where credit must be repaid, a run now goes on while an honest Release was buried in the last 48 blocks, if all other work had ended within the 150. **Looser** by that case. | Not yet |
-| `one_whose_last_messages_reach_only_some_…` | Its limit is back from 2 s to 1.5, now that [the cause is cured](bugs/N800-a-backlog-too-large-for-any-turn.md#a-voter-that-asks-the-dead), and its name says so. Its clock is seeded, and the worst of 13 seeds is 1.29 s. | Not yet |
+| The simulation's books, of a payment to itself | A dear one is priced by the largest recent payment of the same coin, since a replacement must pay that one's whole fee ([MY3](bugs/MY3-dear-payments-to-itself.md)). The rates and the ceiling are as they were. **Looser** by that case. | An independent review: **looser**, and a little further than the rule: the largest rival that was heard counts, whether or not it was evicted. The ceiling holds |
+| The end of a simulated run | Its 150 blocks were derived for one claim, but a receipt claims small lots one after another, for as long as its credit lasts. Where credit must be repaid, a run now goes on while an honest Release was buried in the last 48 blocks, if all other work had ended within the 150. **Looser** by that case. | An independent review: **looser**, and a little further than the rule: while any honest operator is repaid, another's stuck claim, or new work of any kind, has no limit. Each must still end |
+| `one_whose_last_messages_reach_only_some_…` | Its limit is back from 2 s to 1.5, now that [the cause is cured](bugs/N800-a-backlog-too-large-for-any-turn.md#a-voter-that-asks-the-dead), and its name says so. Its clock is seeded, and the worst of 13 seeds is 1.29 s. | An independent review: stricter |
 
 ## More cores for timed tests
 
@@ -1001,8 +1001,8 @@ No limit, workload or seed changed.
 
 | test | change | second reader |
 | --- | --- | --- |
-| `bad_week`, `bad_week_on_slow_disks` | Each has 26 cores, one after the other, where both had 8 at once. They were specified for a machine of 32. A host that withholds two fifths of 8 cores leaves under the 5 to 5.6 that the scenario uses. [On slow disks](runs/bad-week.md#absences-that-overlap) the p99 was 22 on 5 cores and 18 on 8 before the fixes, and 18 and 11 after the first. **Looser** in its machine: no test now plays it short of CPU. | Not yet |
-| The cluster's tests of `bench`, `repayment`, `membership`, `light`, `committee`, `cheats`, `old_seal`, `hosts` and `links` | Four cores in place of two, and eight for the smoke test with a graph for each deposit. They play short blocks in real time. **Looser** in their machine. | Not yet |
-| The slices of seeds, the search, and the other tests that only compute | They are ended after 30 minutes, not 10, and the slice at production's timing has 8 cores. None has a deadline of its own. | Not yet |
-| `a_signer_pleads_lag_only_while_its_keelchain_node_answers` | It also checks the answers to heartbeats. Stricter. | Not yet |
-| `simulated::backfill` | It is new. Its first draft counted the engine's fetches, and failed: on a simulated disk the engine fetches 100 blocks before the first page comes. It now lets the engine fetch none. | Not yet |
+| `bad_week`, `bad_week_on_slow_disks` | Each has 26 cores, one after the other, where both had 8 at once. They were specified for a machine of 32. A host that withholds two fifths of 8 cores leaves under the 5 to 5.6 that the scenario uses. [On slow disks](runs/bad-week.md#absences-that-overlap) the p99 was 22 on 5 cores and 18 on 8 before the fixes, and 18 and 11 after the first. **Looser** in its machine: no test now plays it short of CPU. | An independent review: **looser** in its machine, as it says, and changed after a failure. Its file and limits are those of 2212981f |
+| The cluster's tests of `bench`, `repayment`, `membership`, `light`, `committee`, `cheats`, `old_seal`, `hosts` and `links` | Four cores in place of two, and eight for the smoke test with a graph for each deposit. They play short blocks in real time. **Looser** in their machine. | An independent review: **looser** in their machine alone |
+| The slices of seeds, the search, and the other tests that only compute | They are ended after 30 minutes, not 10, and the slice at production's timing has 8 cores. None has a deadline of its own. | An independent review: as strict in every check. A run that is up to three times slower now passes |
+| `a_signer_pleads_lag_only_while_its_keelchain_node_answers` | It also checks the answers to heartbeats. Stricter. | An independent review: stricter |
+| `simulated::backfill` | It is new. Its first draft counted the engine's fetches, and failed: on a simulated disk the engine fetches 100 blocks before the first page comes. It now lets the engine fetch none. | An independent review: stricter than its draft, with the same 2 s. It doesn't show how backfill and a working engine share the blocks |

@@ -40,7 +40,7 @@ With `--again`, each of the others had exited with 0, and its retry paid again, 
 
 ## What is left
 
-A retry still pays twice after 15 quiet minutes, from another copy of the wallet, or with `--again` once the first run has reached its exit. An `--id` closes all three for payments on Quay.
+A retry still pays twice after 15 quiet minutes, from another copy of the wallet, or with `--again` once the first run has reached its exit. An `--id` closes all three for payments on Quay. A payment that was cancelled keeps its note, so the same command then needs `--again`.
 
 | elsewhere | |
 | --- | --- |

@@ -19,7 +19,7 @@ component | open | in all
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 21
 [TypeScript client](#typescript-client) | 0 | 60
-[Wallet](#wallet) | 0 | 91
+[Wallet](#wallet) | 0 | 92
 [Wallet service](#wallet-service) | 0 | 71
 [Watcher](#watcher) | 2 | 5
 [Web app](#web-app) | 0 | 27
@@ -850,6 +850,7 @@ component | open | in all
 - [NL2](NL2-a-funding-that-cant-be-cancelled.md): A swap's claimer can take a funding that a reorg has made impossible to cancel
 - [NL3](NL3-a-false-lock-id-holds-a-place.md): A funding that names a false lock holds one of a maker's places for two weeks
 - [NL4](NL4-a-swap-stays-open-in-the-service.md): The wallet service shows a swap as open for good if the command line has finished it
+- [NV1](NV1-unknown-called-not-arrived.md): `withdraw` says that coins have not arrived, when it can't tell
 - [R6](R6-returned-withdrawal-counts-as-paid.md): `withdraw --id` succeeds after its withdrawal came back
 - [S4](S4-forged-network-file.md): A network file with the true id and a forger's keys passes every check
 - [TB1](TB1-released-wallet-is-damaged.md): A released wallet file that has used `--id` counts as damaged

@@ -60,6 +60,7 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [Repeats under rules 5](repeats-under-rules-5.md) | January 2027: 595 runs of cluster tests on a crowded machine, and the cause of each failure |
 | [Chance failures](chance-failures.md) | January 2027: what each test that failed on a starved machine depended on, and its cure |
 | [A review of changed tests](review-of-changed-tests-2027-01.md) | January 2027: the tests that changed after 59dbfd79, and the bugs that ended with no fix |
+| [A review before the release](review-before-the-release.md) | January 2027: the last changes under rules 5, and a verdict on each changed scenario. It found NV1 |
 | [Tests of the later fixes](tests-of-fixes-2027-01.md) | January 2027: which fixes were attacked, and the leads that are left |
 | [The procedures, with kills](procedures-with-kills.md) | January 2027: recovery, upgrades and rebuilds at a9c05e2b, with every node killed between the steps |
 | [Tracing `bad_week`](bad-week.md) | January 2027: why its deposits missed their limit, and every run before and after the fixes |

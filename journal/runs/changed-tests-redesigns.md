@@ -9,7 +9,7 @@ In that range no scenario's seed, timing or faults changed, and no limit was rai
 
 | test | what it no longer shows | what would restore it |
 | --- | --- | --- |
-| `deposit-rush`, `operator-away` | Their deposits take the new key path. Old addresses still need a rescue, and nothing now plays 3,000 of those a block. | A copy of `deposit-rush` with `old_addresses = 1` |
+| `deposit-rush`, `operator-away` | Their deposits take the new key path. Old addresses still need a rescue, and nothing now plays 3,000 of those a block. | Restored by [two copies](review-before-the-release.md#files-that-changed-since-2212981f) with `old_addresses = 1`, which have not been played |
 | `an_ejected_operators_attestation_counts_for_nothing` | Its replacement has an operator that left, and none that was ejected. | Restored for Quay's rule, in `bridge::attestations`, with no real processes |
 | `twelve_sequencers_pass_no_forged_request_by_attesting_…` | `sequencers_cant_attest_in_an_operators_name` has no real processes. | A case in `trust::forged_requests` |
 | The halt in `repayment::` | It waits for the window by turning the veto on. No real processes now play a halt and a pre-signed Take with it off. `takes::` does, by hand. | Sequencers that refuse prompt Takes |

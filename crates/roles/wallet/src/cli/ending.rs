@@ -7,11 +7,11 @@ use serde_json::json;
 
 use super::{Report, Session, file::resolved};
 
-/// A payment was made, and has not arrived.
+/// A payment was made, and has not arrived, or has ended in a way that no node shows.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "{}\nThe coins have not arrived. Running this again makes no new payment: that takes one more \
-     --again, or a new --id",
+    "{}\nThe coins have not arrived, or no node shows that they have. Running this again makes no \
+     new payment: that takes one more --again, or a new --id",
     .0.text
 )]
 pub(super) struct Undelivered(pub(super) Report);
