@@ -14,12 +14,12 @@ component | open | in all
 [Operator](#operator) | 25 | 158
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 7 | 92
-[Sequencer and consensus](#sequencer-and-consensus) | 5 | 68
-[Signing](#signing) | 4 | 15
+[Sequencer and consensus](#sequencer-and-consensus) | 6 | 71
+[Signing](#signing) | 4 | 16
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 21
 [TypeScript client](#typescript-client) | 0 | 60
-[Wallet](#wallet) | 0 | 91
+[Wallet](#wallet) | 0 | 92
 [Wallet service](#wallet-service) | 0 | 71
 [Watcher](#watcher) | 2 | 5
 [Web app](#web-app) | 0 | 27
@@ -545,6 +545,7 @@ component | open | in all
 - [JM1](JM1-sequencers-take-more-cpu.md): Sequencers take more CPU at the peak than in 0.3.0, so a crossing misses its target
 - [N2102](N2102-policies-are-shed.md): Overload also sheds changes of policy and closings of keys
 - [N800](N800-a-backlog-too-large-for-any-turn.md): Far apart, one lost turn in a run of withdrawals stalls Quay for several more
+- [NR2](NR2-an-overload-passes-for-a-stall.md): An overload of crossings is shed too late, so its first requests wait over 10 seconds
 - [U20](U20-no-block-after-a-power-cut.md): No block came for 45 s after every node was killed
 - [U31](U31-backup-test-fails-now-and-then.md): The test of a backup with old blocks fails now and then
 
@@ -587,6 +588,8 @@ component | open | in all
 - [N720](N720-pending-after-expiry.md): A request that had expired in a sequencer's pool was called pending
 - [N722](N722-flood-takes-listeners-memory.md): A flood of calls could fill the memory that a relay keeps for listeners
 - [N830](N830-damaged-votes-forgotten.md): A sequencer forgot that damage had taken its votes, and ignored its owner's consent
+- [NW1](NW1-a-restarted-sequencer-stays-out.md): On slow disks, a restarted sequencer stays out for up to 13 Keelchain blocks
+- [NW2](NW2-a-minority-passes-over-a-leader.md): A minority that passes over a leader leaves a bare quorum short of votes
 - [O3](O3-dust-stops-the-scan.md): Dust on an operator's address, and then a reorg or a restart, stops it for good
 - [O4](O4-narrow-link.md): A node that is 16 heavy blocks behind Keelchain on a narrow link never catches up
 - [O9](O9-node-comes-back-behind.md): A Keelchain node that comes back without its newest blocks ends the operator's process
@@ -640,6 +643,7 @@ component | open | in all
 - [MX3](MX3-strikes-for-awaiting-an-attestation.md): Attesters that withhold can have honest light operators struck, and left out of plans for hours
 - [N2802](N2802-a-lost-node-passes-for-lag.md): A signer that has lost its Keelchain node is waited for as if it only lagged
 - [N700](N700-a-block-behind.md): A member whose Keelchain node stayed a block behind was suspended, and did nothing
+- [NW3](NW3-absent-signers-are-found-late.md): On a busy machine, an absent signer is found two or three blocks late
 - [O8](O8-early-take-of-a-rotated-key.md): One sequencer sends a rotated key's lot to the retired wallet
 - [TZ1](TZ1-a-new-sealer-looks-like-a-rewrite.md): After a plan takes another sealer, an honest snapshot is refused as rewritten
 
@@ -848,6 +852,7 @@ component | open | in all
 - [NL2](NL2-a-funding-that-cant-be-cancelled.md): A swap's claimer can take a funding that a reorg has made impossible to cancel
 - [NL3](NL3-a-false-lock-id-holds-a-place.md): A funding that names a false lock holds one of a maker's places for two weeks
 - [NL4](NL4-a-swap-stays-open-in-the-service.md): The wallet service shows a swap as open for good if the command line has finished it
+- [NV1](NV1-unknown-called-not-arrived.md): `withdraw` says that coins have not arrived, when it can't tell
 - [R6](R6-returned-withdrawal-counts-as-paid.md): `withdraw --id` succeeds after its withdrawal came back
 - [S4](S4-forged-network-file.md): A network file with the true id and a forger's keys passes every check
 - [TB1](TB1-released-wallet-is-damaged.md): A released wallet file that has used `--id` counts as damaged
