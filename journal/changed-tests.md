@@ -972,6 +972,7 @@ An independent review read every other change to an existing test, scenario, che
 | `a_node_that_is_only_slow_to_reject_…` | It is new, and its first draft failed on a starved machine. That gave the prompt nodes 50 ms to answer, so its premise of one slow node didn't hold. They now have 10 s. | An independent review: as strict. Its slow node still answers last, and its verdict is exact |
 | `scripts/follow-guide` | A guide's `ferryd doctor` and `ferry status` are repeated for two minutes until they pass. They had one try. | An independent review: **looser**: a check that fails now and then on a well bridge would pass |
 | The harness's `wait_ready` | A call to `/health` has as long as the wait has lasted, where it had 2 s. The wait's own limit is the same. | An independent review: as strict about the wait's limit. **Looser** in that a slow `/health` counts |
+| `a_crossing_that_does_not_arrive_fails_its_command_…` | Finished rows stay for 2,000 blocks, not 12. It mines six at a time, and no node of its has an archive. It had not failed. | Not yet |
 | The Python fuzzer | Each node is asked about crossings that were made just before its own run. Seed and examples are the same. | An independent review: as strict |
 | `bridge_api::indexers`, `consensus::tcp` | They listen on a loopback address of their own. The first's edits of SQLite wait 120 s for the relay's lock, not 5. | An independent review: as strict |
 | The client of `bridge_api::archive`, `light` and `operators` | It gives up after 5 s, not 1. No test times it. | An independent review: as strict |
