@@ -11,7 +11,7 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 24 | 157
+[Operator](#operator) | 25 | 158
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 7 | 92
 [Sequencer and consensus](#sequencer-and-consensus) | 6 | 71
@@ -19,7 +19,7 @@ component | open | in all
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 21
 [TypeScript client](#typescript-client) | 0 | 60
-[Wallet](#wallet) | 0 | 91
+[Wallet](#wallet) | 0 | 92
 [Wallet service](#wallet-service) | 0 | 71
 [Watcher](#watcher) | 2 | 5
 [Web app](#web-app) | 0 | 27
@@ -281,6 +281,7 @@ component | open | in all
 - [N82](N82-large-bribes-against-every-lane.md): Bribes of about 0.1 coin against every Payout make a long queue late
 - [N841](N841-a-slow-offer-misses-the-block-that-stands.md): A short batch misses its first block, which may be the only one that reorgs leave standing
 - [N878](N878-late-batches-take-the-coins.md): When every operator is short of coins, small withdrawals that one of them could afford miss their 2 hours
+- [ND2](ND2-a-miss-that-was-none.md): An operator can count one missed block too many, and bid its ceiling early
 
 **No fix possible**
 
@@ -851,6 +852,7 @@ component | open | in all
 - [NL2](NL2-a-funding-that-cant-be-cancelled.md): A swap's claimer can take a funding that a reorg has made impossible to cancel
 - [NL3](NL3-a-false-lock-id-holds-a-place.md): A funding that names a false lock holds one of a maker's places for two weeks
 - [NL4](NL4-a-swap-stays-open-in-the-service.md): The wallet service shows a swap as open for good if the command line has finished it
+- [NV1](NV1-unknown-called-not-arrived.md): `withdraw` says that coins have not arrived, when it can't tell
 - [R6](R6-returned-withdrawal-counts-as-paid.md): `withdraw --id` succeeds after its withdrawal came back
 - [S4](S4-forged-network-file.md): A network file with the true id and a forger's keys passes every check
 - [TB1](TB1-released-wallet-is-damaged.md): A released wallet file that has used `--id` counts as damaged
