@@ -78,6 +78,19 @@ A leader proposes no Keelchain block above the one that a quorum has reported. O
 
 `forwarding.rs`, `forward_targets/`, the resending of overdue requests, the guess at the next leader, `requests_max` and its four constants, `has_passed_over` and `Filling`.
 
+### Why the gaps between busy blocks stay
+
+The gaps (`gathering.rs`) were on the list to delete, as a rule that held throughput down. That part is gone: no gap follows a block of 12,288 requests or more, and far apart they are a quarter as long.
+What is left does a job that streams don't. Streams take the requests out of a proposal, but each block still costs twelve nodes their votes and flushes, and every follower a certificate.
+
+| at the peak | with the gaps | without |
+| --- | --- | --- |
+| Quay blocks in 2 s | [8 or 9](quiet-profile.md) | [33](cpu-a-crossing.md#what-was-changed), on a build from before streams |
+| CPU, against today's | 1 | Up to 1.9 (derived): 12 empty blocks cost [45% as much as a loaded 2 s](quiet-profile.md), though not all of that is by the block |
+| Median confirmation, ms | About 240 | 91, on that build |
+
+So deleting them would buy 150 ms that no limit asks for, with CPU, whose target [is missed](bugs/JM1-sequencers-take-more-cpu.md) already. They cap Quay at 61,000 requests a second only while its blocks are under that size, and a backlog ends that.
+
 ## Measurements
 
 `lost-region`, with 0.03% loss, on one 32-core machine whose host was busy: it delivered 2 to 11% of the packets over 5 ms late. Each run offered about 720,000 transfers. Views were not yet pipelined.
