@@ -241,6 +241,23 @@ All had BBR, and the third also the shipped setting for idle connections. The ma
 
 So the fetching cost withdrawals a block here. The old build passed too, which it had not on other machines, so part of the earlier misses may have been those machines', or mended since. No disk filled.
 
+### The release's build
+
+The question: does the release's build pass too, on other machines and new seeds, with [the cure for a voter that asks the dead](../bugs/N800-a-backlog-too-large-for-any-turn.md#a-voter-that-asks-the-dead) and when links lose 0.03% of their packets? It takes the same nine.
+
+**Both runs of `e03e32db` passed**, with both shipped settings for TCP and the power cut at block 31.5. The tunnels' packets may be of up to 60,000 bytes, so a byte is lost less often than on a real link. The machines lost 2 to 26% of the time that they wanted.
+
+| | seed 9108 | seed 9109 | limit |
+| --- | ---: | ---: | ---: |
+| Longest stall, s | 1.0 | 1.1 | |
+| Requests refused | 0 | 0 | 0 |
+| Withdrawals paid | 213,468 | 213,527 | at least 210,000 |
+| A deposit's wait, p99, in blocks | 8 | 8 | 10 |
+| A withdrawal's | 2 | 3 | 4 |
+| Confirmation's median and p99, s | 0.44, 1.3 | 0.36, 1.5 | |
+| Fetches of the whole state | 2 | 3 | |
+| Operators' CPU, s | 788 | 797 | |
+
 ## A sequencer on each of twelve machines
 
 **The question that one machine can't answer:** how many transfers a second does Quay confirm when each sequencer has 8 cores? Twelve sequencers at 140,000 a second would need over 60 cores.
@@ -297,6 +314,8 @@ The build is `75e31bc7` with the new rota, each sequencer has 2 cores, and each 
 | Second | 92,400 | | 41,700 | 92% | 4.5 | 0.8 |
 
 **Every request had its verdict within 10 s, but Quay kept only 84 to 92% of its work.** The faults cost little. We had guessed at the cost of refusing, and at the governor, whose first budget is a fifth of what it settles on. The profile showed [gaps among nonces](../bugs/NR1-refusals-slow-a-busy-account.md) instead.
+
+A third question: how much does [NR1's cure](../bugs/NR1-refusals-slow-a-busy-account.md#fix) win back? It takes the same fourteen, which play the builds before and after it in turn.
 
 ### Crossings at twice the capacity
 
