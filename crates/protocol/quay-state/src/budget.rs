@@ -22,7 +22,7 @@ impl Budget {
     pub(crate) const TASK: Self = Self(200_000);
     /// For the spends in a block's facts.
     pub(crate) const SPENDS: Self = Self(1_000_000);
-    /// For a block's duties.
+    /// For executing a block's duties, which are members' free requests.
     pub(crate) const DUTIES: Self = Self(400_000);
     /// For a block's requests from users. The commonest are cheap and aren't charged: only their
     /// number is limited.

@@ -1,6 +1,7 @@
 //! Checking what Quay says of Keelchain against Keelchain, and booking what it says is buried.
 
 use bitcoin::{Amount, SignedAmount};
+use quay_state::QuayHeight;
 use quay_state::bridge::{Facts, FalseClaim, Mined};
 use tx_graph::{ClaimTag, Claimant};
 
@@ -20,6 +21,7 @@ impl Books<'_> {
         }
         let is_new_tip = std::mem::replace(&mut self.tip, facts.tip) != facts.tip;
         (self.page.buried, self.page.tip) = (facts.buried.height.0, facts.tip.hash);
+        self.page.has_partial_facts = facts.is_partial;
         self.return_reclaimed();
 
         let tip = chain.block(&facts.tip.hash).filter(|it| chain[*it].height == facts.tip.height.0);
@@ -49,6 +51,12 @@ impl Books<'_> {
         }
     }
 
+    /// Whether, after Quay block `at`, partial facts had left a transaction for later ones.
+    pub fn is_put_off(&self, index: TransactionIndex, at: QuayHeight) -> bool {
+        self.page(at).is_ok_and(|page| page.has_partial_facts)
+            && self.settled.get(&index).is_none_or(|settled_at| *settled_at > at)
+    }
+
     fn settle(&mut self, by: Mined, tip: BlockIndex, found: &mut Violations) {
         let chain = self.chain;
         let is_there = |it: &TransactionIndex| chain.height_under(tip, *it) == Some(by.height.0);
@@ -57,9 +65,10 @@ impl Books<'_> {
             let text = format!("Quay block {height} acts on {txid}, not in Keelchain block {said}");
             return found.add(Promise::Backed, text);
         };
-        if !self.settled.insert(index) {
+        if self.settled.contains_key(&index) {
             return;
         }
+        self.settled.insert(index, self.height);
         self.page.vault += chain[index].vault_change;
         match chain[index].kind {
             Kind::Sweep { ref deposits, lost, .. } => self.mint(index, deposits, lost, found),

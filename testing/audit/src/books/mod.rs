@@ -53,6 +53,8 @@ pub struct Page {
     pub vault: SignedAmount,
     /// The newest Keelchain height that Quay takes as buried.
     pub buried: u32,
+    /// Whether the newest facts were partial, so that Quay may have yet to act on a buried spend.
+    pub has_partial_facts: bool,
     /// The newest Keelchain block that Quay has seen.
     pub tip: bitcoin::BlockHash,
 }
@@ -118,7 +120,8 @@ pub struct Books<'a> {
     reporters: HashMap<OperatorId, AccountId>,
     /// What was advanced on each Keelchain block's deposits.
     advanced: HashMap<BlockIndex, Amount>,
-    settled: HashSet<TransactionIndex>,
+    /// The Quay block whose facts first gave each transaction as buried.
+    settled: HashMap<TransactionIndex, QuayHeight>,
     nonces: HashSet<(accounts::AccountIndex, u64)>,
     used_keys: HashSet<(accounts::AccountIndex, quay_state::PaymentKey)>,
     /// The codes of the invoices that were paid or closed, in lower case.
@@ -144,6 +147,7 @@ impl<'a> Books<'a> {
             redeemed: SignedAmount::ZERO,
             vault: signed(founding.lots.values().map(|lot| lot.value).sum()),
             buried: founding.keelchain.buried.height.0,
+            has_partial_facts: false,
             tip: founding.keelchain.tip.hash,
         };
         Self {
@@ -176,7 +180,7 @@ impl<'a> Books<'a> {
             lag: Lag::default(),
             reporters: HashMap::new(),
             advanced: HashMap::new(),
-            settled: HashSet::new(),
+            settled: HashMap::new(),
             nonces: HashSet::new(),
             used_keys: HashSet::new(),
             settled_invoices: HashSet::new(),

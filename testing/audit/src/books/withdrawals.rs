@@ -112,7 +112,7 @@ impl Books<'_> {
         let chain = self.chain;
         for (_, index) in chain.mined() {
             let is_payout = matches!(chain[index].kind, Kind::Payout(_) | Kind::EscapePayout);
-            if is_payout && !self.settled.contains(&index) {
+            if is_payout && !self.settled.contains_key(&index) {
                 self.match_outputs(index, found);
             }
         }

@@ -206,6 +206,8 @@ impl<'a> Snapshot<'a> {
 
     /// Credit stays in a Payout's receipt until a spend of that is buried, and is no more than the
     /// Payout states. Quay could otherwise pay it as a balance while a Release can still spend it.
+    /// A Payout that partial facts have put off has no receipt yet: its escrow is still in its withdrawals'
+    /// rows, which `check_row` demands.
     fn check_receipts(&mut self) {
         let (chain, buried) = (self.books.chain, self.closing.buried);
         for &index in self.books.withdrawals.paid_by.keys() {
@@ -213,6 +215,7 @@ impl<'a> Snapshot<'a> {
             let receipt = OutPoint::new(payout.txid, Payout::RECEIPT_VOUT);
             let is_held = matches!(payout.kind, Kind::Payout(_))
                 && chain.height_of(index).is_some_and(is_buried)
+                && !self.books.is_put_off(index, self.header.height)
                 && !chain.spend_of(&receipt).is_some_and(|(_, height)| is_buried(height));
             let fault = match self.receipts.get(&receipt) {
                 None if is_held => "has lost its credit with no buried spend",

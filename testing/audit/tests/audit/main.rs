@@ -11,6 +11,7 @@ mod honest;
 mod invoices;
 mod locks;
 mod overtaking;
+mod partial_facts;
 mod plays;
 mod policies;
 mod rescued_lots;

@@ -469,7 +469,8 @@ impl Record {
         }
     }
 
-    /// Takes from an earlier entry what a later block could no longer tell.
+    /// Copies from the same record's earlier entry what Quay's state has since dropped, such as a
+    /// deposit's address or a withdrawal's request.
     pub(super) fn inherit(&mut self, earlier: &Self) {
         match (self, earlier) {
             (Self::Deposit(it), Self::Deposit(old)) => {

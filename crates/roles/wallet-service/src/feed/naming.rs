@@ -102,7 +102,8 @@ pub(super) async fn note_names(
     Ok(name_entries(write).await?)
 }
 
-/// Tries again to name the entries that lack a name: those with these `terms`, or else all.
+/// Looks again for the customer or invoice of each credit that has neither. Given a deposit address's
+/// `terms`, it takes only the credits for that address.
 pub(super) async fn name_again(
     owners: &Owners,
     database: &Database,

@@ -51,8 +51,9 @@ impl Numbers {
 
     /// The next change with its number.
     ///
-    /// A change of nothing has none. Release b1c5baa3 numbered those that it happened to see, and only
-    /// its own database shows which. So the numbers leap at each that is from before rules 5.
+    /// A change of zero gets no number. Release b1c5baa3 numbered some zero changes, and only its own
+    /// database shows which. So at a zero change from before rules 5 the count jumps to a number fixed
+    /// by the block's height, on which all feeds agree.
     pub fn give(&mut self, entry: Entry) -> Option<Entry> {
         let Count { last, checksum } = &mut self.count;
         let leap = FIRST_LEAP + entry.height * NUMBERS_A_BLOCK;

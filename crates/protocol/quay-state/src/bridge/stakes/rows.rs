@@ -54,7 +54,7 @@ pub struct StakeShortage {
     pub(super) lacking: u64,
 }
 
-/// What Quay has yet to repay for one of its trees.
+/// What Quay still owes the operator that funded one transaction (a tree) of Quay's stake outputs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StakeDebt {
     /// Who fronted the tree.
