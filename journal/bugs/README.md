@@ -14,7 +14,7 @@ component | open | in all
 [Operator](#operator) | 25 | 158
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 7 | 92
-[Sequencer and consensus](#sequencer-and-consensus) | 6 | 71
+[Sequencer and consensus](#sequencer-and-consensus) | 6 | 72
 [Signing](#signing) | 4 | 16
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 21
@@ -590,6 +590,7 @@ component | open | in all
 - [N830](N830-damaged-votes-forgotten.md): A sequencer forgot that damage had taken its votes, and ignored its owner's consent
 - [NW1](NW1-a-restarted-sequencer-stays-out.md): On slow disks, a restarted sequencer stays out for up to 13 Keelchain blocks
 - [NW2](NW2-a-minority-passes-over-a-leader.md): A minority that passes over a leader leaves a bare quorum short of votes
+- [NW4](NW4-a-stale-word-wakes-quay.md): A turn's last word of rest wakes an idle Quay
 - [O3](O3-dust-stops-the-scan.md): Dust on an operator's address, and then a reorg or a restart, stops it for good
 - [O4](O4-narrow-link.md): A node that is 16 heavy blocks behind Keelchain on a narrow link never catches up
 - [O9](O9-node-comes-back-behind.md): A Keelchain node that comes back without its newest blocks ends the operator's process

@@ -112,7 +112,7 @@ impl<R: Runtime> Observer<R> {
         if is_settled && self.pacer.rests(speaker, view, now) {
             self.pace.restart_view(now);
             self.show_rest(now);
-        } else {
+        } else if !self.pacer.has_ended_rest(speaker, view) {
             self.rest.ask_to_wake();
         }
     }

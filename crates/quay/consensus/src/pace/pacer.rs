@@ -174,6 +174,12 @@ impl Pacer {
         is_granted
     }
 
+    /// Whether a word that `speaker` rests in `view` was overtaken by the end of that view. Votes go by
+    /// another channel, so that is usual for a turn's last word.
+    pub fn has_ended_rest(&self, speaker: Option<Seat>, view: View) -> bool {
+        view < self.view || self.skips.get(&speaker.unwrap_or(self.me)) == Some(&view)
+    }
+
     /// A block was confirmed.
     pub fn confirmed(&mut self) {
         self.failed_turns = 0;

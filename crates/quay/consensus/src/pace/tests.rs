@@ -188,6 +188,16 @@ fn after_a_loss(vanished: u16) -> (Pacer, SystemTime) {
 }
 
 #[test]
+fn a_word_of_rest_is_stale_once_its_view_is_over_or_its_speaker_has_skipped_it() {
+    let ((mut pacer, _), leader) = (after_a_loss(0), Some(Seat(0)));
+    pacer.skipped(Seat(11), View::new(5));
+    let stale = |pacer: &Pacer| [4, 5, 6].map(|view| pacer.has_ended_rest(leader, View::new(view)));
+    assert_eq!(stale(&pacer), [true, false, false]);
+    pacer.skipped(Seat(0), View::new(5));
+    assert_eq!(stale(&pacer), [true, true, false]);
+}
+
+#[test]
 fn a_vanished_leaders_view_is_given_up_unless_its_block_has_come() {
     let gives_up = |vanished, has_block| {
         let (mut pacer, now) = after_a_loss(vanished);
