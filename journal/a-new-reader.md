@@ -58,4 +58,4 @@ It wrote down all 30 readings before it opened any source. They were drawn with 
 | "For a block's duties." | `quay-state/budget.rs` | That it is a budget of execution. The reader guessed bytes | Half |
 
 Three of the other 25 were right only by a guess at a word that the glossary lacks: *patience*, *the books* and *offer*.
-The five were not rewritten, since mending a sample would change the score and not the code. What they share is a private noun, or a pronoun in place of one.
+The five were then rewritten, which doesn't raise the score: it stands for the comments that were not drawn. What they shared is a private noun, or a pronoun in place of one.

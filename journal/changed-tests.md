@@ -972,7 +972,7 @@ An independent review read every other change to an existing test, scenario, che
 | `a_node_that_is_only_slow_to_reject_…` | It is new, and its first draft failed on a starved machine. That gave the prompt nodes 50 ms to answer, so its premise of one slow node didn't hold. They now have 10 s. | An independent review: as strict. Its slow node still answers last, and its verdict is exact |
 | `scripts/follow-guide` | A guide's `ferryd doctor` and `ferry status` are repeated for two minutes until they pass. They had one try. | An independent review: **looser**: a check that fails now and then on a well bridge would pass |
 | The harness's `wait_ready` | A call to `/health` has as long as the wait has lasted, where it had 2 s. The wait's own limit is the same. | An independent review: as strict about the wait's limit. **Looser** in that a slow `/health` counts |
-| `a_crossing_that_does_not_arrive_fails_its_command_…` | Finished rows stay for 2,000 blocks, not 12. It mines six at a time, and no node of its has an archive. It had not failed. | Not yet |
+| `a_crossing_that_does_not_arrive_fails_its_command_…` | Finished rows stay for 2,000 blocks, not 12. It mines six at a time, and no node of its has an archive. It had not failed. | An independent review: as strict |
 | The Python fuzzer | Each node is asked about crossings that were made just before its own run. Seed and examples are the same. | An independent review: as strict |
 | `bridge_api::indexers`, `consensus::tcp` | They listen on a loopback address of their own. The first's edits of SQLite wait 120 s for the relay's lock, not 5. | An independent review: as strict |
 | The client of `bridge_api::archive`, `light` and `operators` | It gives up after 5 s, not 1. No test times it. | An independent review: as strict |
@@ -1007,3 +1007,9 @@ No limit, workload or seed changed.
 | The slices of seeds, the search, and the other tests that only compute | They are ended after 30 minutes, not 10, and the slice at production's timing has 8 cores. None has a deadline of its own. | An independent review: as strict in every check. A run that is up to three times slower now passes |
 | `a_signer_pleads_lag_only_while_its_keelchain_node_answers` | It also checks the answers to heartbeats. Stricter. | An independent review: stricter |
 | `simulated::backfill` | It is new. Its first draft counted the engine's fetches, and failed: on a simulated disk the engine fetches 100 blocks before the first page comes. It now lets the engine fetch none. | An independent review: stricter than its draft, with the same 2 s. It doesn't show how backfill and a working engine share the blocks |
+
+## Partial facts
+
+| test | change | second reader |
+| --- | --- | --- |
+| The audit's check of receipts | A buried Payout that partial facts have put off needs no receipt yet ([NB1](bugs/NB1-a-receipt-not-yet-made-called-lost.md)). Two new tests plant a loss on either side of that case. | Not yet |

@@ -11,13 +11,13 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 25 | 158
+[Operator](#operator) | 26 | 159
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 7 | 92
 [Sequencer and consensus](#sequencer-and-consensus) | 6 | 72
 [Signing](#signing) | 4 | 16
 [Storage and syncing](#storage-and-syncing) | 3 | 44
-[Tests](#tests) | 10 | 21
+[Tests](#tests) | 10 | 22
 [TypeScript client](#typescript-client) | 0 | 60
 [Wallet](#wallet) | 0 | 92
 [Wallet service](#wallet-service) | 0 | 71
@@ -282,6 +282,7 @@ component | open | in all
 - [N841](N841-a-slow-offer-misses-the-block-that-stands.md): A short batch misses its first block, which may be the only one that reorgs leave standing
 - [N878](N878-late-batches-take-the-coins.md): When every operator is short of coins, small withdrawals that one of them could afford miss their 2 hours
 - [ND2](ND2-a-miss-that-was-none.md): An operator can count one missed block too many, and bid its ceiling early
+- [NV2](NV2-books-between-partial-facts.md): In an overload, an operator's books can briefly leave out a Payout's credit
 
 **No fix possible**
 
@@ -724,6 +725,7 @@ component | open | in all
 - [N2602](N2602-second-checker-and-returned-fees.md): The second checker raised a false alarm at each returned fee
 - [N370](N370-slow-syncs-make-deposits-late.md): With 30 ms syncs on every node, `bad-week`'s deposits miss their limit
 - [N711](N711-a-burst-on-a-thin-quorum.md): When every quorum needs a thin link, a burst stalls Quay for far longer than its size explains
+- [NB1](NB1-a-receipt-not-yet-made-called-lost.md): The audit calls a receipt lost, when partial facts have only put it off
 - [NF2](NF2-ready-before-its-controls.md): The simulated Keelchain is ready before its controls listen
 - [OT17](OT17-a-commented-default-votes.md): A line shown as a default voted to halt Quay
 - [TV2](TV2-debits-after-a-restore-have-no-customer.md): After a restore, the guide's back end never debits the customers paid since the backup

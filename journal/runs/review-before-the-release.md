@@ -1,6 +1,6 @@
 # A review before the release of rules 5
 
-An independent review read the changes from 75e31bc7 on, and the changed scenarios since 2212981f. **It ran nothing**, so each verdict is reasoned.
+An independent review read the changes from 75e31bc7 on, and the changed scenarios since 2212981f. **It ran nothing**, so each verdict is reasoned. It missed two things that others then found: a race with the archive in a new test, and a pin that had gone stale.
 
 ## The changes
 
@@ -19,6 +19,7 @@ It looked for an ordinary trigger of a loss, a wrong answer, a halt, a weaker tr
 | Checks of streamed requests, facts found once, shared frames | Stale facts, and a node that has turned light | Nothing found |
 | Long rows, and pruning less often | A missing part, a snapshot, 0.3.0's files | Nothing found. No release has that table |
 | A floor under an account's expiries | Whether a restarted node, whose floor differs, could answer otherwise | Nothing found |
+| A stale word of rest is ignored | A leader that rests in a view that others have left | Nothing found. No rest is granted, so their timeouts run |
 | The shared beat, resting and lulls | Short pauses, a silent source of blocks, production's turns | A pause on the beat can be almost nothing, so no loop may count on its length |
 | Refusing a repeated command | Kills at each step, quotes, `--unsigned`, two invoices of one amount | After `cancel`, the same command is still refused as one that "has paid". It needs `--again` |
 | A swap's unburied coin | A coin that covers the amount and not the fee | Its funding waits until that coin is buried |
@@ -62,6 +63,5 @@ Those that had one have their verdicts [in that table](../changed-tests.md#chanc
 | `taking_profit_pays_once_if_it_is_interrupted_and_run_again` | A third run must exit with 3. | Stricter |
 | The two tests of MY1 and MY2, and `seed_1001089_…` | They are no longer expected to fail. The first two moved to `promised_coins`, and demand exact amounts and refusals. | Stricter |
 | `forget-a-signed-chore.patch` | It follows `may_fund`'s new form. | The same bug |
-| `pins.txt` | A new last refusal, and `Liquidity` names its operators. | As strict. No release has that row |
-| `a_crossing_that_does_not_arrive_…` | It is new, and now keeps finished rows for 2,000 blocks, not 12. This review had read the test and missed that race. | As strict |
+| `pins.txt` | A new last refusal. `Liquidity` names its operators, and `BridgeEntry` caches a digest that is not encoded. | As strict. No release has those rows |
 | `patience::tests`, and the helpers of `wallet::swaps` and `signers::` | They follow new signatures. | The same |
