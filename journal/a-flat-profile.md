@@ -1,7 +1,7 @@
 # What is left in a sequencer, and why five times the peak was late
 
 **The aim of 4.3 CPU-seconds for the sequencers in a block of the peak, from 5.6, is missed: under 1% was gained** (derived). Nothing that we could remove is over 3%, and the two larger savings would each weaken a check.
-The same work found [a cause of late confirmations](#five-times-the-peak) at five times the peak, which is cured.
+The same work found [a cause of late confirmations](#five-times-the-peak) at five times the peak, which now passes, narrowly.
 
 ## Method
 
@@ -75,6 +75,15 @@ So each block waited for its own checks. And a leader takes only what it has che
 
 **Now the 64 KiB are counted over all peers.** That is about 500 requests, so the peak's blocks are checked as before. At five times, batches fall from about 1,750 to 500, which costs about 2% of a sequencer (derived).
 
+**The whole scenario then passed on the quiet machine**, at `372347f6` on seed 9031, with a p99 of 931 ms and a median of 343, against 1,154 and 411. That is one run each, and the later build has other changes too. So the slack is only 7%.
+
+| there, median and 90th percentile in ms | the leader makes it | a quorum has rebuilt it | has executed it | it is confirmed |
+| --- | ---: | ---: | ---: | ---: |
+| 469 blocks of requests | 34, 98 | 5, 20 | 39, 89 | 10, 20 |
+| 66 blocks with facts | 152, 177 | 2, 3 | 240, 301 | 12, 17 |
+
+Nine blocks were begun twice. Voters take 90 ms longer over a block with facts than its leader does, which we didn't trace: they compare the facts first, and eleven of them hash at once on 32 cores.
+
 ### What is left
 
 The slowest requests are those that just miss a block with facts. They wait while it is made, while it is executed again by the voters, and then for the next block.
@@ -88,7 +97,7 @@ The slowest requests are those that just miss a block with facts. They wait whil
 
 ## Wrong guesses
 
-- **That `filling_time` was the cause**, since it leaves out the hashing. Only one block in each run was begun twice, so views were not timing out here.
+- **That `filling_time` was the cause**, since it leaves out the hashing. Only one block in each of the small runs was begun twice, and the whole scenario passes with it unchanged. It may explain that run's nine.
 - **That waking could be cut by much.** Of 2,070 runs, about 850 are for messages, 380 for calls and 180 for syncs (derived). Each kind needs fewer blocks, which costs latency, or a change inside the engine.
 - **That the dialler wakes an idle sequencer 40 times a second.** It is 4, as [was found before](sequencer-cpu.md#wrong-guesses). Putting the engine's four polls on one beat would save 12 of an idle node's 140 wakings, and about 3% of its CPU (derived). It was not built.
 
