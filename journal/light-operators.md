@@ -127,3 +127,6 @@ An idle Quay cost 1.4 ms on the same scale, with these short turns.
 
 [Later work](operator-cpu.md) woke the vetoer and the driver on events, and shortened the drain.
 Not run: `full-house`, `thousand`, 160 operators, and a light operator's memory and CPU with ten million wallets or ten times the transfers.
+
+Since then, at `372347f6`, `ten-million-light` passed once. A light operator took 143 MiB at block 10 and 183 at block 65, against an aim of 256, and was still growing by about 0.7 a block.
+It took 1,024 at block 0 and 286 at block 5, since it starts as a full one on a genesis that holds every wallet. The peak with 160 operators passed at `75e31bc7`, and `thousand` at `59c5cdb0`, with watchers of 50 MiB.
