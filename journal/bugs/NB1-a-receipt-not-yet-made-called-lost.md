@@ -6,7 +6,7 @@ Tests: `a_buried_payout_that_the_next_facts_will_credit_has_lost_nothing`, `one_
 
 ## How it showed
 
-`overload/crashes-and-cheats` at 9 times its load, with seed 9017, broke promise 4 twelve times: "receipt … has lost its credit with no buried spend". Its record was not kept, so **that run's cause is inferred**. The first test gave the same words before the fix, and no other violation.
+`overload/crashes-and-cheats` at 9 times its load, with seed 9017, broke promise 4 twelve times: "receipt … has lost its credit with no buried spend". Its record was not kept, so **that run's cause is inferred**. A second run of that seed had no violation. The first test gave the same words before the fix, and no other violation.
 
 ## Cause
 
