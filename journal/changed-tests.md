@@ -1012,4 +1012,4 @@ No limit, workload or seed changed.
 
 | test | change | second reader |
 | --- | --- | --- |
-| The audit's check of receipts | A buried Payout that partial facts have put off needs no receipt yet ([NB1](bugs/NB1-a-receipt-not-yet-made-called-lost.md)). Two new tests plant a loss on either side of that case. | Not yet |
+| The audit's check of receipts | A buried Payout that partial facts have put off needs no receipt yet ([NB1](bugs/NB1-a-receipt-not-yet-made-called-lost.md)). Two new tests plant a loss on either side of that case. | As strict. It excuses a receipt only until the facts that give its Payout as buried, and the escrow must be there meanwhile. |
