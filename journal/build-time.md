@@ -76,7 +76,8 @@ On an idle 32-core machine, 2212981f and f41571df were built from cold in turn, 
 | CPU seconds | 4,341, 4,481, 4,094 | 3,428, 3,243, 3,419 |
 | `ferryd`, and stripped, MB | 141, 103 | 101, 77 |
 
-The aims were half the time and 50 MB, and both are missed. The `production` profile, which `scripts/release` ships, was not measured.
+The aims were half the time and 50 MB, and both are missed.
+With this round's later features, a stripped release build is 81 MB. **The `ferryd` that `scripts/release` ships, static and of the `production` profile, is 62.5 MB** (dfd17262). That one build took 21 minutes on a busy machine, most of them on one core.
 
 ## What is left
 

@@ -11,6 +11,8 @@ Tests: none, since it takes 32 cores; `ferry bench scenarios/overload/crashes-an
 On the thirteen, blocks came every 0.3 s for the first 4 s, and carried all that was offered. Then the signing of Sweeps began, and by 15 s they were 2 to 4 s apart, though most held 1 to 2.4 MB. One sequencer set a budget after 11 s.
 The next seven did after 19 to 23 s, when their oldest requests had waited 5.7 to 8.7 s. An overload of transfers alone is shed after 2 to 4 s.
 
+A run of withdrawals on a starved machine may be the same. `bank-run-one-honest`, cut to 13 blocks at 372347f6, shared 26 cores with the test suite while the host took 22%. As the run began, Quay made two blocks in 8 s over 14 views, and 68,863 requests were refused in all. No function had over 1.5% of its profile.
+
 ## Cause
 
 This is inferred from the code and those times, since the governor doesn't log why it waits.
