@@ -11,13 +11,13 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 25 | 158
+[Operator](#operator) | 26 | 159
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 7 | 92
-[Sequencer and consensus](#sequencer-and-consensus) | 6 | 71
+[Sequencer and consensus](#sequencer-and-consensus) | 6 | 72
 [Signing](#signing) | 4 | 16
 [Storage and syncing](#storage-and-syncing) | 3 | 44
-[Tests](#tests) | 10 | 21
+[Tests](#tests) | 10 | 22
 [TypeScript client](#typescript-client) | 0 | 60
 [Wallet](#wallet) | 0 | 92
 [Wallet service](#wallet-service) | 0 | 71
@@ -282,6 +282,7 @@ component | open | in all
 - [N841](N841-a-slow-offer-misses-the-block-that-stands.md): A short batch misses its first block, which may be the only one that reorgs leave standing
 - [N878](N878-late-batches-take-the-coins.md): When every operator is short of coins, small withdrawals that one of them could afford miss their 2 hours
 - [ND2](ND2-a-miss-that-was-none.md): An operator can count one missed block too many, and bid its ceiling early
+- [NV2](NV2-books-between-partial-facts.md): In an overload, an operator's books can briefly leave out a Payout's credit
 
 **No fix possible**
 
@@ -590,6 +591,7 @@ component | open | in all
 - [N830](N830-damaged-votes-forgotten.md): A sequencer forgot that damage had taken its votes, and ignored its owner's consent
 - [NW1](NW1-a-restarted-sequencer-stays-out.md): On slow disks, a restarted sequencer stays out for up to 13 Keelchain blocks
 - [NW2](NW2-a-minority-passes-over-a-leader.md): A minority that passes over a leader leaves a bare quorum short of votes
+- [NW4](NW4-a-stale-word-wakes-quay.md): A turn's last word of rest wakes an idle Quay
 - [O3](O3-dust-stops-the-scan.md): Dust on an operator's address, and then a reorg or a restart, stops it for good
 - [O4](O4-narrow-link.md): A node that is 16 heavy blocks behind Keelchain on a narrow link never catches up
 - [O9](O9-node-comes-back-behind.md): A Keelchain node that comes back without its newest blocks ends the operator's process
@@ -723,6 +725,7 @@ component | open | in all
 - [N2602](N2602-second-checker-and-returned-fees.md): The second checker raised a false alarm at each returned fee
 - [N370](N370-slow-syncs-make-deposits-late.md): With 30 ms syncs on every node, `bad-week`'s deposits miss their limit
 - [N711](N711-a-burst-on-a-thin-quorum.md): When every quorum needs a thin link, a burst stalls Quay for far longer than its size explains
+- [NB1](NB1-a-receipt-not-yet-made-called-lost.md): The audit calls a receipt lost, when partial facts have only put it off
 - [NF2](NF2-ready-before-its-controls.md): The simulated Keelchain is ready before its controls listen
 - [OT17](OT17-a-commented-default-votes.md): A line shown as a default voted to halt Quay
 - [TV2](TV2-debits-after-a-restore-have-no-customer.md): After a restore, the guide's back end never debits the customers paid since the backup
