@@ -17,4 +17,4 @@ Even so, `far-apart` [failed both whole runs](../runs/speed-2027-01.md#the-final
 
 ## Where it stands
 
-One fix was tried, and was not enough. The further cuts were not reached, and we have no measurement of either scenario with request streams and pipelined views.
+One fix was tried, and was not enough. The further cuts were not reached, and we have no measurement of either scenario with request streams and pipelined views. `as-deployed` has `far-apart`'s load for its first 30 blocks, and its deposits [now wait 8](../runs/several-machines.md#the-releases-build) on nine machines.

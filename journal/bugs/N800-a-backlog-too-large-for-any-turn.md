@@ -1,11 +1,12 @@
 # N800: Far apart, one lost turn in a run of withdrawals stalls Quay for several more
 
 Component: sequencer and consensus
-Status: open
-Tests: none at full load; `ferry bench scenarios/lost-region.toml` shows it. The simulator's `pace` tests hold the stall to 1.5 s.
+Status: fixed
+Tests: `one_whose_last_messages_reach_only_some_costs_under_a_second_and_a_half`, `a_node_that_has_just_fallen_behind_asks_those_whose_votes_have_come_furthest`
 
-The longest stalls are cured. It stays open because shorter ones and refusals remain: [run again](../runs/several-machines.md#nine-machines-again), nine machines stalled for 4.3 s and refused 38,095 requests.
+It took four cures. After the first, shorter stalls and refusals remained: [run again](../runs/several-machines.md#nine-machines-again), nine machines stalled for 4.3 s and refused 38,095 requests.
 [With request streams](../runs/several-machines.md#with-request-streams), two runs stalled for 3.5 and 3.1 s, and refused 18,392 and 6,346, after [RS1](RS1-honest-leaders-lose-turns.md). [With that fixed](../runs/several-machines.md#with-the-turn-watch), three stalled for 1.4 to 1.7 s. Two refused nothing, and one refused 25,635 withdrawals.
+[With the last](../runs/several-machines.md#the-releases-build), two runs stalled for 1.0 and 1.1 s, and refused nothing. Nor did two of `lost-region` at `59c5cdb0`, which stalled for 1.3 s with CUBIC and 0.6 with BBR.
 
 ## How it showed
 
@@ -49,7 +50,7 @@ So distance alone didn't show it. The limit of 40 Mbit/s stands in for whatever 
 - A cap of 2,048 on every block after a skipped view, on top of a like rule. Its one run stalled for 3.8 s, which is no better, and with short turns it would cap most blocks.
 - Doubling the timeouts after one lost turn when three peers are silent. It was not run: behind full blocks, the count of silent peers swung from 0 to 9.
 
-## What is left
+## What that left
 
 - The stall of 7.0 s was not traced. Nor was the first lost turn on the nine machines.
 - The rule counts requests, so 2,048 large ones can still fill a block.

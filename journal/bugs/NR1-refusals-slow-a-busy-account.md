@@ -25,6 +25,8 @@ Doors, leaders and voters all do that, and the last two on the thread that every
 
 An account's runs keep a floor under their expiries, in memory only. Until that has passed, neither search can find anything, and neither is made. The search for room also stops at the first spare run that it needs. No answer changes, so no rule does.
 
+It saves about 3% of an overloaded sequencer's CPU (derived). One pair of runs showed no gain in what Quay confirms, and the new build was not profiled.
+
 ## What is left
 
 A full account's row is still about 50 kB, which each block that writes it must copy and hash. Its requests that would begin another run are rejected until one expires. A sender that used a refused request's nonce again would leave no gap.

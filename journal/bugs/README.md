@@ -14,7 +14,7 @@ component | open | in all
 [Operator](#operator) | 26 | 159
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 7 | 92
-[Sequencer and consensus](#sequencer-and-consensus) | 6 | 72
+[Sequencer and consensus](#sequencer-and-consensus) | 5 | 72
 [Signing](#signing) | 4 | 16
 [Storage and syncing](#storage-and-syncing) | 3 | 44
 [Tests](#tests) | 10 | 22
@@ -545,7 +545,6 @@ component | open | in all
 
 - [JM1](JM1-sequencers-take-more-cpu.md): Sequencers take more CPU at the peak than in 0.3.0, so a crossing misses its target
 - [N2102](N2102-policies-are-shed.md): Overload also sheds changes of policy and closings of keys
-- [N800](N800-a-backlog-too-large-for-any-turn.md): Far apart, one lost turn in a run of withdrawals stalls Quay for several more
 - [NR2](NR2-an-overload-passes-for-a-stall.md): An overload of crossings is shed too late, so its first requests wait over 10 seconds
 - [U20](U20-no-block-after-a-power-cut.md): No block came for 45 s after every node was killed
 - [U31](U31-backup-test-fails-now-and-then.md): The test of a backup with old blocks fails now and then
@@ -588,6 +587,7 @@ component | open | in all
 - [N616](N616-a-flood-of-false-repeats.md): A flood of one kind could shut out the repeats of every other
 - [N720](N720-pending-after-expiry.md): A request that had expired in a sequencer's pool was called pending
 - [N722](N722-flood-takes-listeners-memory.md): A flood of calls could fill the memory that a relay keeps for listeners
+- [N800](N800-a-backlog-too-large-for-any-turn.md): Far apart, one lost turn in a run of withdrawals stalls Quay for several more
 - [N830](N830-damaged-votes-forgotten.md): A sequencer forgot that damage had taken its votes, and ignored its owner's consent
 - [NW1](NW1-a-restarted-sequencer-stays-out.md): On slow disks, a restarted sequencer stays out for up to 13 Keelchain blocks
 - [NW2](NW2-a-minority-passes-over-a-leader.md): A minority that passes over a leader leaves a bare quorum short of votes

@@ -313,9 +313,18 @@ The build is `75e31bc7` with the new rota, each sequencer has 2 cores, and each 
 | Second | 46,200 | | 45,600 | | 2.4 | 0.9 |
 | Second | 92,400 | | 41,700 | 92% | 4.5 | 0.8 |
 
-**Every request had its verdict within 10 s, but Quay kept only 84 to 92% of its work.** The faults cost little. We had guessed at the cost of refusing, and at the governor, whose first budget is a fifth of what it settles on. The profile showed [gaps among nonces](../bugs/NR1-refusals-slow-a-busy-account.md) instead.
+**Every request had its verdict within 10 s, but Quay kept only 84 to 92% of its work.** The faults cost little. We had guessed at the cost of refusing, and at the governor, whose first budget is a fifth of what it settles on. The profile showed [gaps among nonces](../bugs/NR1-refusals-slow-a-busy-account.md) as the largest rise.
 
 A third question: how much does [NR1's cure](../bugs/NR1-refusals-slow-a-busy-account.md#fix) win back? It takes the same fourteen, which play the builds before and after it in turn.
+
+**One pair of runs showed no gain.** These were other machines again, with no faults, on which `e03e32db` confirmed 50,400 a second and refused none. That may be under their capacity. The two builds differ by other changes too, and the users were up to 0.7 s late.
+
+| offered 100,800 a second | confirmed a second | of 50,400 | slowest verdict, s | sequencers' CPU, s |
+| --- | ---: | ---: | ---: | ---: |
+| `372347f6`, before | 47,200 | 94% | 4.7 | 887 |
+| `e03e32db`, after | 46,200 | 92% | 5.3 | 882 |
+
+The search was about 3% of a sequencer's CPU, which is less than runs differ by. So it explains at most part of the loss, and the rest is not traced.
 
 ### Crossings at twice the capacity
 
