@@ -5,6 +5,7 @@ mod proposers;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use adversary::{Cheat, false_mint};
 use anyhow::Context;
@@ -21,6 +22,7 @@ use tokio::sync::watch;
 
 use super::cheat_plan::Conspirator;
 use super::signer::Signer;
+use crate::bridge::SEQUENCER;
 
 pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
     let config = Config::load(config_file)?;
@@ -28,11 +30,13 @@ pub(super) fn main(config_file: &Path, me: Conspirator) -> anyhow::Result<()> {
         let bridge = Bridge::start(config.bridge.as_ref().context("there is no bridge")?, &node)?;
         let fact_source = Perjurer { honest: bridge.signer_service.feed.clone(), me: me.clone() };
         let honest = node.sequencer.proposer(Arc::new(fact_source));
-        let cheating = Arc::new(Censor::new(honest.clone(), node.setup));
-        let honest = Arc::new(Switch { how: Cheat::Censor, me: me.clone(), cheating, honest });
-        let cheating = Arc::new(Equivocator::new(honest.clone(), node.setup, node.taps.clone())?);
-        let proposer =
-            Arc::new(Switch { how: Cheat::Equivocate, me: me.clone(), cheating, honest });
+        let switch = |how, cheating: Arc<dyn Application>, honest| -> Arc<dyn Application> {
+            Arc::new(Switch { how, me: me.clone(), cheating, honest, has_led: false.into() })
+        };
+        let censor = Censor::new(honest.clone(), node.setup);
+        let honest = switch(Cheat::Censor, Arc::new(censor), honest);
+        let equivocator = Equivocator::new(honest.clone(), node.setup, node.taps.clone())?;
+        let proposer = switch(Cheat::Equivocate, Arc::new(equivocator), honest);
         let signer = Arc::new(Signer {
             honest: bridge.signer_service.clone(),
             me: me.clone(),
@@ -49,6 +53,17 @@ struct Switch {
     me: Conspirator,
     cheating: Arc<dyn Application>,
     honest: Arc<dyn Application>,
+    /// Whether it has proposed a block as a cheat.
+    has_led: AtomicBool,
+}
+
+impl Switch {
+    /// Peers shut out a voter that equivocates, and it may then never lead. So a cheat with no
+    /// accomplices begins in a turn of its own.
+    fn cheats_as_voter(&self) -> bool {
+        let cheats = || self.me.cheat_plan().nodes(SEQUENCER, |it| it.how.contains(&self.how));
+        self.me.does(self.how) && (self.has_led.load(Ordering::Relaxed) || cheats().len() > 1)
+    }
 }
 
 impl Application for Switch {
@@ -62,8 +77,10 @@ impl Application for Switch {
             return self.honest.propose(stage, parent, opening);
         }
         Box::pin(async move {
-            let block = self.cheating.propose(stage, parent, opening).await;
-            block.inspect(|_| self.me.tried(self.how, 1))
+            let block = self.cheating.propose(stage, parent, opening).await?;
+            self.me.tried(self.how, 1);
+            self.has_led.store(true, Ordering::Relaxed);
+            Some(block)
         })
     }
 
@@ -72,7 +89,7 @@ impl Application for Switch {
     }
 
     fn verify(&self, stage: ViewStage, ancestry: Ancestry) -> BoxFuture<'_, bool> {
-        if self.me.does(self.how) { &self.cheating } else { &self.honest }.verify(stage, ancestry)
+        if self.cheats_as_voter() { &self.cheating } else { &self.honest }.verify(stage, ancestry)
     }
 }
 
