@@ -1013,3 +1013,4 @@ No limit, workload or seed changed.
 | test | change | second reader |
 | --- | --- | --- |
 | The audit's check of receipts | A buried Payout that partial facts have put off needs no receipt yet ([NB1](bugs/NB1-a-receipt-not-yet-made-called-lost.md)). Two new tests plant a loss on either side of that case. | As strict. It excuses a receipt only until the facts that give its Payout as buried, and the escrow must be there meanwhile. |
+| `bad-sequencers`' liar | It begins to equivocate in a turn of its own, where it led only by chance ([NF3](bugs/NF3-a-liar-that-led-by-chance.md)). The scenario's file is unchanged. | As strict, and sounder. The first draft was looser where cheats collude, so the change now applies only to a lone cheat. That narrowing had no second reading. |

@@ -17,7 +17,7 @@ component | open | in all
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 72
 [Signing](#signing) | 4 | 16
 [Storage and syncing](#storage-and-syncing) | 3 | 44
-[Tests](#tests) | 10 | 22
+[Tests](#tests) | 10 | 23
 [TypeScript client](#typescript-client) | 0 | 60
 [Wallet](#wallet) | 0 | 92
 [Wallet service](#wallet-service) | 0 | 71
@@ -727,6 +727,7 @@ component | open | in all
 - [N711](N711-a-burst-on-a-thin-quorum.md): When every quorum needs a thin link, a burst stalls Quay for far longer than its size explains
 - [NB1](NB1-a-receipt-not-yet-made-called-lost.md): The audit calls a receipt lost, when partial facts have only put it off
 - [NF2](NF2-ready-before-its-controls.md): The simulated Keelchain is ready before its controls listen
+- [NF3](NF3-a-liar-that-led-by-chance.md): A lone equivocator led a view only by chance
 - [OT17](OT17-a-commented-default-votes.md): A line shown as a default voted to halt Quay
 - [TV2](TV2-debits-after-a-restore-have-no-customer.md): After a restore, the guide's back end never debits the customers paid since the backup
 - [U32](U32-idle-tests-get-forty-minutes.md): A hung test was given forty minutes
