@@ -13,7 +13,7 @@ component | open | in all
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
 [Operator](#operator) | 26 | 159
 [Replica](#replica) | 0 | 1
-[Rules](#rules) | 7 | 92
+[Rules](#rules) | 8 | 93
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 72
 [Signing](#signing) | 4 | 16
 [Storage and syncing](#storage-and-syncing) | 3 | 44
@@ -442,6 +442,7 @@ component | open | in all
 - [K39](K39-growth.md): Quay's state, and indexers' tables, grow for good
 - [K57](K57-veto-and-absence.md): With the veto on, absent operators hold up deposits
 - [N601](N601-fork-and-27-operators.md): Six sequencers and 27 operators can rob the vault, though an honest operator is running
+- [NP1](NP1-no-deadline-takes-its-own-payout.md): A quiet bridge makes a second Payout in a block for withdrawals with no deadline
 - [U16](U16-rotations-withhold-addresses.md): Rotations withhold addresses
 - [U7](U7-deposits-refunded-unswept.md): Deposits refunded unswept
 

@@ -8,6 +8,7 @@ Tests: `a_plan_outlives_one_of_its_nine_substitutes_before_its_graph_is_stored` 
 
 In [a check of the promises](../runs/promise-check-2027-01-k.md), 27 deposits were refunded after a sequencer's replacement, and 280 around power cuts. The machine's load was 100 to 580, and a deposit had 72 seconds in which to be planned.
 A later independent test had two replacements and some 30 power cuts, and it didn't recur.
+At e03e32db, [a starved run of `liars-and-lost-disks`](../runs/promise-check-2027-01-t.md) left 137 of 1,158, while Quay's median confirmation took 3.9 s. On 5 cores the same seed left none.
 
 ## Three causes of the same symptom, all cured
 

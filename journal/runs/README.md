@@ -55,6 +55,7 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [A seventeenth check of the promises](promise-check-2027-01-q.md) | January 2027: all 141 rows at f72f98c4, of which 48 were not checked. It found TU1 |
 | [An eighteenth check of the promises](promise-check-2027-01-r.md) | January 2027: all 141 rows at 7656f566, after the last fixes. 7 broke, and 23 were not checked |
 | [A nineteenth check of the promises](promise-check-2027-01-s.md) | January 2027: all 156 rows at f0d63063, after the last fixes, on a starved machine |
+| [A twentieth check of the promises](promise-check-2027-01-t.md) | January 2027: all 156 rows at e03e32db, with backfill, the rota, poor operators, retried commands and a refounding |
 | [Scenarios under rules 4](scenarios-under-rules-4.md) | January 2027: the smaller ones of `scenarios/check`, and how many withdrawals they excuse |
 | [Repeats and long runs](repeats-under-rules-4.md) | January 2027: the tests that have failed by chance, and 10,000 seeds, of which 44 failed |
 | [Repeats under rules 5](repeats-under-rules-5.md) | January 2027: 595 runs of cluster tests on a crowded machine, and the cause of each failure |
