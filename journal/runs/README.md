@@ -65,3 +65,4 @@ Tables of runs, commit by commit, failures included. The documents keep only the
 | [The procedures, with kills](procedures-with-kills.md) | January 2027: recovery, upgrades and rebuilds at a9c05e2b, with every node killed between the steps |
 | [Tracing `bad_week`](bad-week.md) | January 2027: why its deposits missed their limit, and every run before and after the fixes |
 | [After the cuts](crossing-cost-under-rules-5.md) | January 2027: the peak against 0.3.0, an absent operator, five times the peak, and faults |
+| [The speed targets before the release](speed-before-the-release.md) | January 2027: the peak against 0.3.0, five times the peak, `bad-week`, a young bridge and overload. It found NB1 and NB2 |
