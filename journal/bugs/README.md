@@ -11,7 +11,7 @@ component | open | in all
 [Lender](#lender) | 0 | 4
 [Node runtime](#node-runtime) | 1 | 18
 [Operating and upgrading](#operating-and-upgrading) | 1 | 52
-[Operator](#operator) | 26 | 159
+[Operator](#operator) | 27 | 160
 [Replica](#replica) | 0 | 1
 [Rules](#rules) | 7 | 92
 [Sequencer and consensus](#sequencer-and-consensus) | 5 | 72
@@ -281,6 +281,7 @@ component | open | in all
 - [N82](N82-large-bribes-against-every-lane.md): Bribes of about 0.1 coin against every Payout make a long queue late
 - [N841](N841-a-slow-offer-misses-the-block-that-stands.md): A short batch misses its first block, which may be the only one that reorgs leave standing
 - [N878](N878-late-batches-take-the-coins.md): When every operator is short of coins, small withdrawals that one of them could afford miss their 2 hours
+- [NB2](NB2-young-misses-on-new-seeds.md): `young` misses its limits on bytes and fees by up to 7% on new seeds
 - [ND2](ND2-a-miss-that-was-none.md): An operator can count one missed block too many, and bid its ceiling early
 - [NV2](NV2-books-between-partial-facts.md): In an overload, an operator's books can briefly leave out a Payout's credit
 
@@ -707,7 +708,7 @@ component | open | in all
 
 - [K73](K73-audit-excuses-late-withdrawals.md): The audit excused late withdrawals that an honest operator could have paid
 - [K77](K77-loosened-tests.md): Some tests were loosened and never restored
-- [K79](K79-undependable-scenarios.md): `advance-reorgs` needs a fast machine, three scenarios have passed with no block to spare, `five-times-peak` needs several machines, and a watcher in `thousand` takes 73 MiB, not 64
+- [K79](K79-undependable-scenarios.md): `advance-reorgs` needs a fast machine, three scenarios have passed with no block to spare, and `five-times-peak` passes only on a quiet host
 - [K80](K80-runs-not-made.md): Not every scenario has been run on the final commit, nor a founded bridge at production's timeouts through power loss
 - [N170](N170-one-disk-for-every-node.md): The fault tests fail when the one disk that all their nodes share is slow
 - [N710](N710-far-apart-misses-its-limits.md): On three continents, with 3-second blocks, twice the peak narrowly misses its limits

@@ -26,7 +26,13 @@ These are all the runs on that machine. `e03e32db` is the release's code, and `e
 
 In the same cut of the peak, operator 17, a light one, is killed at block 3. Operators take turns to sign Sweeps, so it is a signer when it dies, but not necessarily of a plan under way.
 
-@DEAD@
+| seed | commit | withheld, s | CPU a crossing, ms: all up, then one dead | vbytes | confirmation's p99, ms |
+| --- | --- | ---: | --- | --- | --- |
+| 9102 | `e6cd25b7` | **1,031** | 8.33, **12.83** | 106.6, 106.5 | 430, **1,170**, which **failed** |
+| 9221 | `e03e32db` | 21 | 8.91, 8.61 | 106.3, 106.1 | 430, 430 |
+| 9222 | `e03e32db` | 21 | 8.43, 8.12 | 106.2, 105.9 | 429, 422 |
+
+On a quiet host the dead operator cost nothing: 3 to 4% less CPU, and no more bytes. We put the first pair down to the host, though it reports only a whole turn's wait. A dead full operator was [timed earlier](crossing-cost-under-rules-5.md#the-peak-cut-to-30-blocks).
 
 | scenario | commit | seed | withheld, s | result |
 | --- | --- | --- | ---: | --- |
@@ -46,18 +52,23 @@ So with one away the vault pays 99.5 to 100% of what it does with all up, agains
 | `five-times-peak` | `75e31bc7` | 9001 | 1 | **Failed** | 7,552 | 8, 2 | 411, **1,154** | 5.73 |
 | The same, logging each block's stages | `372347f6` | 9031 | 2 | Passed | 7,485 | 8, 2 | 343, 931 | 5.67 |
 | `full-house` | `75e31bc7` | 9002 | 18 | Passed | 7,325 | 8, 2 | 427, 1,043 | 6.18 |
-@FIVE@
+| `five-times-peak` | `e03e32db` | 9231 | **1,100** | **Failed** | **6,385** | **14, 6** | 1,771, **5,903** | 7.02 |
+| `full-house` | `e03e32db` | 9232 | The same turn | Passed | 7,502 | 8, 2 | 377, 1,056 | 6.24 |
+| `five-times-peak` | `e03e32db` | 9233 | **285** | **Failed** | 7,884 | **10, 4** | 992, **3,062** | 6.35 |
 
-None refused a request. The limits on the p99 are 1,000 ms and, for `full-house`, 1,500. Deposits have no block to spare.
+Seed 9231 refused 146,419 requests, and the others none. No promise broke. **The release's code has no pass of `five-times-peak`**, and no run of it on a quiet host, so these don't rule out a loss since `372347f6`.
+The limits on the p99 are 1,000 ms and, for `full-house`, 1,500. Deposits have no block to spare.
 
 ## Faults
 
-@WEEK@
+**`bad-week` passed ten times in ten** at `e03e32db`, on seeds 9201 to 9210. They played up to four at a time, each on 8 cores of its own, with 41, 69 and 2 s withheld.
+Deposits waited 8 or 9 blocks against 12, and the slowest withdrawal 3. Nothing was refused or refunded, and no stall lasted over 458 ms.
 
 | scenario | commit | seed | withheld, s | result |
 | --- | --- | --- | ---: | --- |
 | `blips`, cut to 500 blocks, on 4 cores | `59c5cdb0` | 9023 | 219 | Passed, with a `left_out_blocks_max` of 0 |
 | `rolling`, with 15-second blocks, on 8 | `59c5cdb0` | 9024 | 219 | **No verdict**: cut off after 540 s, in its drain, with 7 claims open |
+| `thin-capital`, on 16 | `e03e32db` | 9211 | 2 | Passed: waits of 7 and 2, and at most 12,238 coins fronted |
 | `bribed-miners`, on 8 | `372347f6` | 9050 | 10 | Passed: 779 false claims matured, and none was repaid |
 | `bank-run` | `372347f6` | 9033 | **1,658** | Passed: 155,249 paid, none refused, and waits of 7 and 2 |
 | `bank-run-one-honest` | `372347f6` | 9034 | **1,658** | **Failed**: 58,567 paid of 140,400, 102,410 refused, and a median confirmation of 3.1 s. The slowest withdrawal took 10 blocks |
