@@ -59,6 +59,8 @@ So with one away the vault pays 99.5 to 100% of what it does with all up, agains
 Seed 9231 refused 146,419 requests, and the others none. No promise broke. **The release's code has no pass of `five-times-peak`**, and no run of it on a quiet host, so these don't rule out a loss since `372347f6`.
 The limits on the p99 are 1,000 ms and, for `full-house`, 1,500. Deposits have no block to spare.
 
+One more run of `e03e32db` (seed 9801) was on another machine, beside the end of other work, with 217 s withheld. It was stopped at block 45 for want of memory, so it has no verdict. But it had fallen behind, with over 20,000 requests open.
+
 ## Faults
 
 **`bad-week` passed ten times in ten** at `e03e32db`, on seeds 9201 to 9210. They played up to four at a time, each on 8 cores of its own, with 41, 69 and 2 s withheld.
