@@ -2,7 +2,7 @@
 
 An independent test recorded what clients sent and were told, on the unchanged release programs, after the round's last fixes. Its clients and its checker share no code with the project.
 In those records no coin was lost or paid twice, no operator was repaid twice or for nothing, and no balance or proof was wrong.
-Of the 156 rows of [the list](../../docs/reference/promises.md), 87 held, 59 held in the part that was checked, 1 broke and 9 were not checked. Rows C1 to C9 are claims of the changelog and the journal, and one of those broke.
+Of the 156 rows of [the list](../../docs/reference/promises.md), 86 held, 60 held in the part that was checked, 1 broke and 9 were not checked. Rows C1 to C9 are claims of the changelog and the journal, and one of those broke.
 
 A verdict covers only these runs:
 
@@ -69,7 +69,7 @@ The mended checker caught each of 34 spoilt copies of 6923's record.
 | P19 | held in part |  | Three sequencers censored in `every-cheat`, and all work ended. Their turns were not timed |
 | P20 | held in part | 0 of 48 | A flood had 16,896 transfers shed, each with its retry, while a reclaim landed and no cancel was shed. No unlock or report was sent in it |
 | P21 | held | 0 of 16,574 |  |
-| P22 | held in part | 0 of 6 | No node ended unasked, but for sequencers on full disks. Hostile requests were in the scenarios only |
+| P22 | held in part | 0 of 6 | No node ended unasked, but for sequencers on full disks, and 0.3.0's wallet service after the upgrade. Hostile requests were in the scenarios only |
 | P23 | held | 0 of 53,918 |  |
 | P24 | held in part | 0 of 3,757 | Only the default fee cap |
 | P25 | held | 0 of 838 |  |
@@ -89,7 +89,7 @@ The mended checker caught each of 34 spoilt copies of 6923's record.
 | P39 | held | 0 of 49 |  |
 | P40 | not checked |  | `captured-in-a-storm` was left out, for want of time |
 | P41 | held in part | 0 of 3 | A deep reorg that took a Sweep for good. Not the other rows |
-| P42 | held |  |  |
+| P42 | held in part |  | An operator joined and another began to leave in 6927, and P1 to P5 held. No key was rotated |
 | P43 | held |  | With a power cut at the handover |
 | P44 | held | 0 of 40 |  |
 | P45 | held in part | 0 of 1 | Five lost or old disks of 12, and two or all of 4. No consent was given |
